@@ -7,19 +7,16 @@ A replica replays or copies the tombstones and is elected. All replicas then del
 
 **Cause.** The tombstones get a new write time. `RetentionBacklog.findRequiredOffset` omitted ranges within the lag, unless the leader inherited a partly mapped range and its directory was not full.
 
-**Fix.** `LateAppends` holds the latest interval of offsets that the replica replayed or appended after their commit. Once all earlier segments are older than the lag, size retention waits for that interval too.
+**Fix.** The age of a tombstone no longer decides. A new leader [measures the log with all keys up to its end](bug-size-retention-ignores-unflushed-tombstones.md), including those within the lag.
 
-**Failed attempts.** A tester's (a model's) script lost every live key on a real broker while the interval began at the unflushed offsets, at recovery's first flush, or after the checkpoint's
-last range. The checkpoint's newest ranges have no write time yet, and get one after the start. So the interval begins after the last range that has one, and the script passes.
-`newLeaderAppliesReplayedTombstonesThatWereFlushedBeforeItsReplicaOpened` covers that.
+**Failed attempts.** `LateAppends` held the latest interval of offsets that the replica had replayed or appended after their commit, and size retention waited for it. A tester's (a model's) script lost every live key on a real broker
+with three choices of the interval's start. With the fourth, a restart still lost the interval, a later copy replaced it, and a full directory did not wait for it. The class is removed.
 
-**Rejected by reasoning.** Waiting for the log end after each election, or for every such interval, lets faults that repeat within the lag suspend size retention for good.
+**Rejected by reasoning.** Waiting for the log end after each election lets faults that repeat within the lag suspend size retention for good.
 
-**Open.** The interval is not stored, so a restart loses its flushed part. A copy in a later segment replaces it. A full directory does not wait for it.
-A complete fix needs commit times in the WAL and in the replication stream.
+**Tests.** In `RetentionTest`, `newLeaderAppliesTombstonesThatItCopiedBeforeARestart`, `newLeaderWithAFullDirectoryAppliesCopiedTombstones` and `newLeaderDeletesByTheSizeAfterTombstonesWithinTheMinimumLag` fail without the fix.
+The other `newLeaderApplies...` tests cover replays and copies. The two `replayedRecords...` tests and `repeatedReplaysWithinTheMinimumLagDoNotSuspendSizeRetention` check that retention continues.
+`replayedRecordsDoNotDelaySizeRetention` replaces a test that required the wait. It expects the same log start 100 s earlier. The simulator sets no minimum lag.
 
-**Tests.** In `RetentionTest`, `newLeaderAppliesReplayedTombstonesThatAreOlderThanTheMinimumLag` and the two `newLeaderAppliesCopiedTombstones...` tests fail without the fix.
-The two `replayedRecords...` tests and `repeatedReplaysWithinTheMinimumLagDoNotSuspendSizeRetention` check that retention continues.
-`newLeaderAppliesTombstonesThatItCopiedBeforeARestart` is expected to fail. The simulator sets no minimum lag, so it does not reach the wait.
-
-**Cost.** After a replay or a copy, size retention of compacted ranges can wait until the interval's last segment is older than `min.compaction.lag.ms`.
+**Cost.** With a minimum lag and recent writes, each election or change of settings reads a log above its limit up to three times, under the background budget. Live records within the lag count in that measurement,
+so it can delete segments that the previous leader would have kept until those records were compacted.

@@ -5,8 +5,13 @@
 **Symptom.** A log has 20,600 bytes of compacted values and a limit of 20,000. Its 20 committed tombstones would reduce it below the limit, but the new leader cannot flush them. All replicas delete a live key.
 Nothing is deleted if the directory is full but its reserve is writable.
 
-**Cause.** `RetentionBacklog.findRequiredOffset` omits unflushed batches after `ENOSPC`, because their flush may need the space that retention frees. A pass reads keys only from segments.
+**Cause.** `RetentionBacklog.findRequiredOffset` omitted the keys that no pass could map, so that retention would not wait for them: unflushed batches after `ENOSPC`, uncommitted ones beside a full directory,
+and [those within the minimum lag](bug-size-retention-ignores-replayed-tombstones.md). A size without those keys is no lower bound of the live bytes.
 
-**Open.** No fix was attempted.
+**Fix.** The required offset is always the log end at the election, and the exceptions are gone. While no pass can reach it, a `BacklogMeasurement` reads all keys up to the log end, from segments and from memory,
+and reports what exceeds the limit after them. It writes nothing, so a full directory still deletes. Its windows alternate with the passes that rewrite.
 
-**Test.** `RetentionTest.unflushedTombstonesCountForRetentionBytesWhileWritesFail` is expected to fail.
+**Tests.** In `RetentionTest`, `unflushedTombstonesCountForRetentionBytesWhileWritesFail` and `uncommittedTombstonesCountForRetentionBytesWhileFollowersAreFull` fail without the fix.
+`unflushedRecordsDoNotSuspendSizeRetentionWhileWritesFail` and `batchThatFullFollowersCannotStoreDoesNotSuspendSizeRetention` check that retention continues.
+
+**Cost.** Up to three reads of a log above its limit after such an election, and more if its keys exceed the map. A directory whose log would compact below the limit stays full until compaction can write.

@@ -325,9 +325,41 @@ class RetentionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "size-retention-ignores-unflushed-tombstones", withExceptions = AssertionError.class)
     void unflushedTombstonesCountForRetentionBytesWhileWritesFail() {
         electSecondWithUnflushedTombstones(() -> second.fileSystem.setFull(true));
+        assertStartOffsets(0);
+    }
+
+    @Test
+    void unflushedRecordsDoNotSuspendSizeRetentionWhileWritesFail() {
+        writeWithoutCompaction(IntStream.range(0, 400));
+        cluster.commitValues(encodeRecord(400, 0));
+        cluster.electLeader(2, List.of(1, 2, 3));
+        replicas.forEach(broker -> broker.fileSystem.setFull(true));
+        resumeCompactionWhenFull();
+
+        assertThat(second.getLog().getStartOffset()).isBetween(280L, 301L);
+    }
+
+    /** A new leader cannot tell whether its predecessor has acknowledged them. */
+    @Test
+    void uncommittedTombstonesCountForRetentionBytesWhileFollowersAreFull() {
+        compactValuesOnSecond(0);
+        for (TestBroker broker : List.of(first, third)) {
+            broker.setDiskStalled(true);
+        }
+        appendTombstones(20);
+        first.reportedHealth = DirectoryHealth.FULL;
+        third.reportedHealth = DirectoryHealth.FULL;
+        cluster.electLeader(2, List.of(1, 2, 3), 2);
+        second.renewsLease = true;
+        cluster.scheduler.runForMs(10_000);
+        assertThat(second.getLog().getCommittedOffset()).isEqualTo(103);
+        assertThat(second.getLog().getEndOffset()).isEqualTo(123);
+
+        replicas.forEach(broker -> broker.setDiskStalled(false));
+        cluster.publishImage();
+        cluster.scheduler.runForMs(20_000);
         assertStartOffsets(0);
     }
 
@@ -393,7 +425,6 @@ class RetentionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "size-retention-ignores-replayed-tombstones", withExceptions = AssertionError.class)
     void newLeaderAppliesTombstonesThatItCopiedBeforeARestart() {
         copyTombstonesToSecond();
         cluster.scheduler.runForMs(8_000);
@@ -404,10 +435,38 @@ class RetentionTest {
     }
 
     @Test
-    void replayedRecordsDelaySizeRetentionByTheMinimumLag() {
+    void newLeaderWithAFullDirectoryAppliesCopiedTombstones() {
+        copyTombstonesToSecond();
+        second.reduceFreeSpaceToReserve();
+        cluster.waitUntil(() -> second.directory.getHealth() == DirectoryHealth.FULL);
+
+        assertElectionOfSecondDeletesNothing();
+    }
+
+    /** The maps take 192 and 24 keys. 70 tombstones of 69 bytes and 75 values of 200 bytes fit into {@code retention.bytes}. */
+    @ParameterizedTest
+    @ValueSource(ints = {5_000, 700})
+    void newLeaderDeletesByTheSizeAfterTombstonesWithinTheMinimumLag(int keyMapBytes) {
+        setKeyMapBytes(keyMapBytes);
+        writeWithoutCompaction(IntStream.range(0, 400).map(index -> 399 - index));
+        configureTopic(Map.of(
+                "cleanup.policy", "compact,delete",
+                "segment.bytes", "4096",
+                "min.compaction.lag.ms", "100000",
+                "retention.bytes", "20000"));
+        cluster.scheduler.runForMs(110_000);
+        appendTombstones(70);
+        cluster.electLeader(2, List.of(1, 2, 3));
+        renewLeases();
+        cluster.scheduler.runForMs(60_000);
+
+        // The live values end at offset 330, and a segment has 20 offsets.
+        assertThat(second.getLog().getStartOffset()).isBetween(235L, 254L);
+    }
+
+    @Test
+    void replayedRecordsDoNotDelaySizeRetention() {
         electSecondWithReplayedRecord();
-        assertStartOffsets(0);
-        cluster.scheduler.runForMs(100_000);
 
         assertThat(second.getLog().getStartOffset()).isBetween(240L, 301L);
     }

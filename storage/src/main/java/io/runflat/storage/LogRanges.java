@@ -41,9 +41,6 @@ public interface LogRanges {
     /** Returns the start of the held, absent or unflushed range that contains {@code offset}: a batch boundary. */
     long findRangeStart(long offset);
 
-    /** The end of the last range whose write time recovery restored from the checkpoint, or 0. Later offsets got new write times. */
-    long getReplayStartOffset();
-
     /**
      * Reads about 1 MiB, from the batch that contains {@code offset} to at most {@code endOffset}, as background I/O that
      * bypasses the caches. {@code callback} never runs inline.

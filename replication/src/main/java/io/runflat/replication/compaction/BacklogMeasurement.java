@@ -6,12 +6,13 @@ import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 
 /**
- * A lower bound of the size that compaction would leave of a backlog with more keys than the map holds. It needs no
+ * A lower bound of the size that compaction would leave of a backlog that one pass cannot map. It needs no
  * rewriting, since only later records supersede a record. Each pass adds one window of ranges, newest first. Owned by the
  * shard's event loop.
  */
@@ -23,6 +24,7 @@ final class BacklogMeasurement {
     }
 
     private final PartitionLog log;
+    private final long firstOffset;
     private final long endOffset;
 
     /** Newest first, except for the two parts of a range in which a window ends. */
@@ -31,35 +33,48 @@ final class BacklogMeasurement {
     private long measuredStartOffset;
     private long measuredBytes;
 
-    BacklogMeasurement(PartitionLog log, CompactionPlan plan) {
+    /** The keys from the end of {@code ranges} to {@code endOffset} are applied, but their batches do not count. */
+    BacklogMeasurement(PartitionLog log, List<HeldRange> ranges, long endOffset) {
         this.log = log;
-        this.endOffset = plan.dirtyEndOffset();
-        this.measuredStartOffset = endOffset;
-        this.unmeasuredRanges = new ArrayList<>(plan.ranges().reversed().stream()
+        this.firstOffset = ranges.getFirst().range().startOffset();
+        this.endOffset = endOffset;
+        this.measuredStartOffset = Math.min(endOffset, ranges.getLast().range().endOffset());
+        this.unmeasuredRanges = new ArrayList<>(ranges.reversed().stream()
                 .map(HeldRange::range)
                 .filter(range -> range.endOffset() <= endOffset)
                 .toList());
     }
 
+    long getStartOffset() {
+        return firstOffset;
+    }
+
+    /** Returns an offset after which compaction would leave {@code limitBytes}, 0 if there is none, or nothing while windows remain. */
+    OptionalLong findResult(long limitBytes) {
+        if (measuredBytes >= limitBytes) {
+            return OptionalLong.of(measuredStartOffset);
+        }
+        return unmeasuredRanges.isEmpty() ? OptionalLong.of(0) : OptionalLong.empty();
+    }
+
     /** {@code callback} receives an offset after which compaction would leave {@code limitBytes}, or 0. */
     void measureWindow(
-            CompactionPlan plan, KeyWindow keys, ChunkProcessor processor, long limitBytes, LongConsumer callback) {
+            List<HeldRange> ranges, KeyWindow keys, ChunkProcessor processor, long limitBytes, LongConsumer callback) {
         // The size of the oldest range decides no deletion.
-        long minOffset = Math.max(log.getStartOffset() + 1, findContiguousStartOffset(plan));
+        long minOffset = Math.max(log.getStartOffset() + 1, findContiguousStartOffset(ranges));
         unmeasuredRanges.removeIf(range -> range.startOffset() < minOffset);
-        if (measuredBytes >= limitBytes) {
+        OptionalLong result = findResult(limitBytes);
+        if (result.isPresent()) {
             // The leader may have discarded the previous report.
-            callback.accept(measuredStartOffset);
-        } else if (unmeasuredRanges.isEmpty()) {
-            callback.accept(0);
+            callback.accept(result.getAsLong());
         } else {
             new Window(keys, processor, limitBytes, callback).addKeys(unmeasuredRanges.getFirst());
         }
     }
 
-    private long findContiguousStartOffset(CompactionPlan plan) {
-        long offset = endOffset;
-        for (HeldRange held : plan.ranges().reversed()) {
+    private long findContiguousStartOffset(List<HeldRange> ranges) {
+        long offset = Math.min(endOffset, log.getRanges().findRangeStart(log.getEndOffset()));
+        for (HeldRange held : ranges.reversed()) {
             if (held.range().containsOffset(offset - 1)) {
                 offset = held.range().startOffset();
             }

@@ -13,6 +13,7 @@ import io.runflat.replication.protocol.RangeRequest.Purpose;
 import io.runflat.replication.repair.PeerBatchReader;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.Ticker;
+import io.runflat.storage.CompactionState;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.HeldRange;
 import io.runflat.storage.LogConfig;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -99,15 +101,21 @@ final class CompactionPass {
 
     void startPass() {
         BacklogMeasurement measurement = backlog.getMeasurement();
-        if (measurement == null || !isLagging() || !canMeasure(backlog.getEndOffset())) {
+        if (plan.measurement() != null) {
+            measureWindow(plan.measurement(), _ -> finishPass(true));
+        } else if (measurement != null && isLagging() && canMeasure(backlog.getEndOffset())) {
+            measureWindow(measurement, expiredOffset -> {
+                reportExpiry(expiredOffset);
+                mapKeys();
+            });
+        } else {
             mapKeys();
-            return;
         }
+    }
+
+    private void measureWindow(BacklogMeasurement measurement, LongConsumer callback) {
         measurement.measureWindow(
-                plan, worker.createKeyWindow(plan), this::processPrefix, config.retentionBytes(), expiredOffset -> {
-                    reportExpiry(expiredOffset);
-                    mapKeys();
-                });
+                plan.ranges(), worker.createKeyWindow(plan), this::processPrefix, config.retentionBytes(), callback);
     }
 
     private void mapKeys() {
@@ -386,25 +394,27 @@ final class CompactionPass {
     private <T> void processChunk(
             long offset, BiFunction<ByteBuf, ByteBuf, T> operation, BiConsumer<OffsetRange, T> onResult) {
         HeldRange input = ranges.get(rangeIndex);
-        processInput(input, offset, input.range().endOffset(), operation, onResult);
+        processInput(input.times().compaction(), offset, input.range().endOffset(), operation, onResult);
     }
 
     private <T> void processPrefix(
             OffsetRange range, BiFunction<ByteBuf, ByteBuf, T> operation, BiConsumer<OffsetRange, T> onResult) {
-        HeldRange input = ranges.stream()
+        // The offsets after the plan's ranges were unflushed.
+        CompactionState expectedState = ranges.stream()
                 .filter(held -> held.range().containsOffset(range.startOffset()))
+                .map(held -> held.times().compaction())
                 .findFirst()
-                .orElseThrow();
-        processInput(input, range.startOffset(), range.endOffset(), operation, onResult);
+                .orElse(CompactionState.NOT_COMPACTED);
+        processInput(expectedState, range.startOffset(), range.endOffset(), operation, onResult);
     }
 
     /**
-     * Reads from {@code input}, runs {@code operation} on the compaction thread, and continues with its result. The
+     * Reads from {@code offset}, runs {@code operation} on the compaction thread, and continues with its result. The
      * operation gets the batches and an output buffer that lasts until {@code onResult} returns. Both are off the heap,
      * because one batch may have {@code max.message.bytes}.
      */
     private <T> void processInput(
-            HeldRange input,
+            CompactionState expectedState,
             long offset,
             long endOffset,
             BiFunction<ByteBuf, ByteBuf, T> operation,
@@ -414,7 +424,7 @@ final class CompactionPass {
             // A repair may have replaced the range with a copy that has other records than the plan assumes.
             if (finished
                     || !(data instanceof RangeData.Records records)
-                    || !records.times().compaction().equals(input.times().compaction())
+                    || !records.times().compaction().equals(expectedState)
                     || !isPolicyUnchanged()) {
                 finishPass(false);
                 return;

@@ -119,14 +119,10 @@ final class CompactionPlanner {
                 .reduce(log.getRanges().getCompactedEndOffset(), Math::max);
     }
 
-    /** Returns whether the highest clean offset is not the end of a held range, as after a pass whose key map filled. */
-    boolean hasPartlyMappedRange() {
-        List<HeldRange> ranges = log.getRanges().listHeldRanges();
-        long cleanOffset = ranges.stream()
-                .mapToLong(held -> held.times().compaction().cleanOffset())
-                .reduce(0, Math::max);
-        return cleanOffset > log.getStartOffset()
-                && ranges.stream().noneMatch(held -> held.range().endOffset() == cleanOffset);
+    CompactionPlan planMeasurement(BacklogMeasurement measurement, long purgeOffset) {
+        List<HeldRange> section = findLastSection();
+        long cleanOffset = findCleanOffset(section);
+        return new CompactionPlan(section, cleanOffset, cleanOffset, limitPurgeOffset(purgeOffset), measurement);
     }
 
     /** Returns a plan that only removes the tombstones below {@code limitOffset}, or null if there are none. */
@@ -287,6 +283,15 @@ final class CompactionPlanner {
     private List<HeldRange> findFirstSection() {
         return !sections.isEmpty() && sections.getFirst().getFirst().range().startOffset() <= log.getStartOffset()
                 ? sections.getFirst()
+                : List.of();
+    }
+
+    /** Returns no ranges unless only unflushed batches follow the section. */
+    List<HeldRange> findLastSection() {
+        return !sections.isEmpty()
+                        && sections.getLast().getLast().range().endOffset()
+                                == log.getRanges().findRangeStart(log.getEndOffset())
+                ? sections.getLast()
                 : List.of();
     }
 

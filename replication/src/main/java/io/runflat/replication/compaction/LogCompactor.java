@@ -6,6 +6,7 @@ import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.protocol.ExpiryRequest;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
+import io.runflat.storage.LogRanges;
 import io.runflat.transport.Transport;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,6 +48,9 @@ final class LogCompactor {
     /** Alternates with each aborted pass, so that neither an unreachable peer nor a range that does not fit blocks the other kind of plan. */
     private boolean prefersAbsentRanges;
 
+    /** Measurements alternate with other passes, so that neither kind blocks the other. */
+    private boolean prefersMeasurement = true;
+
     LogCompactor(ReplicaState replica, ClusterClock clock, Transport transport) {
         this.replica = replica;
         this.backlog = new RetentionBacklog(replica);
@@ -75,11 +79,18 @@ final class LogCompactor {
         if (shard.getTimeMs() >= nextQueryMs && planner.planPurge(Long.MAX_VALUE) != null) {
             queryPeers(planner.findExpiredOffset());
         }
-        long backlogEndOffset = backlog.updateEndOffset(planner);
-        if (replica.getLog().getRanges().requestFlush(backlogEndOffset)) {
+        long backlogEndOffset = backlog.updateEndOffset();
+        LogRanges ranges = replica.getLog().getRanges();
+        if (ranges.requestFlush(ranges.canFlush() ? backlogEndOffset : 0)) {
             // A pass that ends below backlogEndOffset cannot measure, and would rewrite ranges that retention deletes.
             return null;
         }
+        CompactionPlan measurementPlan = backlogEndOffset > 0 ? backlog.advanceMeasurement(planner, purgeOffset) : null;
+        CompactionPlan rewritePlan = planRewrite(planner, backlogEndOffset);
+        return measurementPlan != null && (prefersMeasurement || rewritePlan == null) ? measurementPlan : rewritePlan;
+    }
+
+    private @Nullable CompactionPlan planRewrite(CompactionPlanner planner, long backlogEndOffset) {
         CompactionPlan plan = planner.planCleaning(purgeOffset, Math.max(requestedOffset, backlogEndOffset));
         CompactionPlan localPlan = plan != null ? plan : planner.planPurge(purgeOffset);
         CompactionPlan joinedPlan =
@@ -87,8 +98,11 @@ final class LogCompactor {
         return joinedPlan != null ? joinedPlan : localPlan;
     }
 
-    void recordPass(boolean isCompleted) {
-        prefersAbsentRanges = !isCompleted && !prefersAbsentRanges;
+    void recordPass(CompactionPlan plan, boolean isCompleted) {
+        prefersMeasurement = plan.measurement() == null;
+        if (plan.measurement() == null) {
+            prefersAbsentRanges = !isCompleted && !prefersAbsentRanges;
+        }
         nextPassMs = isCompleted ? 0 : shard.getTimeMs() + passBackoffMs;
         passBackoffMs = isCompleted ? MIN_BACKOFF_MS : Math.min(2 * passBackoffMs, MAX_BACKOFF_MS);
     }

@@ -111,7 +111,7 @@ public final class ShardCompactor {
             return;
         }
         runningPass = new CompactionPass(log.replica, worker, clock, transport, plan, log.backlog, isCompleted -> {
-            log.recordPass(isCompleted);
+            log.recordPass(plan, isCompleted);
             endTurn();
         });
         runningPass.startPass();

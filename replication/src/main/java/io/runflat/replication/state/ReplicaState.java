@@ -23,7 +23,6 @@ public final class ReplicaState {
     private final LogStore store;
     private final PartitionLog log;
     private final AwaitedRetries awaitedRetries;
-    private final LateAppends lateAppends;
     private final LastRetries lastRetries = new LastRetries();
     private final UnsequencedProducers unsequencedProducers = new UnsequencedProducers();
     private TopicInfo topic;
@@ -46,7 +45,6 @@ public final class ReplicaState {
         this.store = store;
         this.log = log;
         this.awaitedRetries = new AwaitedRetries(shard);
-        this.lateAppends = new LateAppends(log);
         this.topic = topic;
         this.info = topic.partitions().get(log.getPartitionId().index());
     }
@@ -81,10 +79,6 @@ public final class ReplicaState {
 
     public AwaitedRetries getAwaitedRetries() {
         return awaitedRetries;
-    }
-
-    public LateAppends getLateAppends() {
-        return lateAppends;
     }
 
     public LastRetries getLastRetries() {
@@ -127,7 +121,6 @@ public final class ReplicaState {
 
     public void recordLeaderHighWatermark(long highWatermark) {
         leaderHighWatermark = highWatermark;
-        lateAppends.recordLeaderHighWatermark(highWatermark);
     }
 
     public boolean hasMissedForcedElection() {

@@ -3,7 +3,6 @@ package io.runflat.storage.log;
 import static io.runflat.common.Checks.checkState;
 
 import io.netty.buffer.ByteBuf;
-import io.runflat.common.ClusterClock;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
@@ -80,11 +79,6 @@ public final class LogReplayer {
         LogState log = addLog(LogCodec.decodePartitionId(state), state.readLong());
         LogCodec.restoreImage(log, state, parts, formatVersion, nowMs);
         log.removeSegmentsBelowStart();
-        log.replayStartOffset = log.extents.getExtents().stream()
-                .filter(extent -> extent.segment().writeTimeMs() != ClusterClock.UNKNOWN_TIME_MS)
-                .mapToLong(extent -> extent.endOffset())
-                .max()
-                .orElse(0);
         flushIfOverBudget(log);
     }
 

@@ -48,9 +48,6 @@ public final class LogState {
     /** The version of the last WAL entry. */
     long version;
 
-    /** See {@link io.runflat.storage.LogRanges#getReplayStartOffset}. */
-    long replayStartOffset;
-
     /** Changes when committed data is discarded or the start offset falls, which voids the writes in flight. */
     private int generation;
 

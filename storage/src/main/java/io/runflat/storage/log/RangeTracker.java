@@ -111,11 +111,6 @@ final class RangeTracker implements LogRanges {
     }
 
     @Override
-    public long getReplayStartOffset() {
-        return state.replayStartOffset;
-    }
-
-    @Override
     public long findRangeStart(long offset) {
         Extent extent = state.extents.findExtent(offset);
         return extent != null ? extent.startOffset() : state.extents.findLastEnd(offset);
