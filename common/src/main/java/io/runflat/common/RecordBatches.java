@@ -159,6 +159,15 @@ public final class RecordBatches {
                 && !isPlaceholder(buffer, index);
     }
 
+    /** Returns the size of the whole batches in {@code batches}, without the gap batches. */
+    public static int measureBytesWithoutGaps(ByteBuf batches) {
+        int sizeBytes = 0;
+        for (int index = batches.readerIndex(); index < batches.writerIndex(); index += getSize(batches, index)) {
+            sizeBytes += isGap(batches, index) ? 0 : getSize(batches, index);
+        }
+        return sizeBytes;
+    }
+
     /** Returns a new gap batch for those offsets of the one at {@code index} that are in the range. */
     public static ByteBuf clipGap(ByteBuf buffer, int index, long startOffset, long endOffset) {
         long baseOffset = Math.max(startOffset, getBaseOffset(buffer, index));

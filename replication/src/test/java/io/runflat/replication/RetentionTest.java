@@ -209,10 +209,27 @@ class RetentionTest {
 
     /** The 96 live batches have 19,200 bytes, and a gap batch follows each of 94. */
     @Test
-    @ExpectedToFail(value = "gap-batches-count-for-retention", withExceptions = AssertionError.class)
     void gapBatchesDoNotCountForRetentionBytes() {
         compactKeys(IntStream.range(0, 190).map(index -> index % 2 == 0 ? index : -1));
         assertStartOffsets(0);
+    }
+
+    @Test
+    void gapBatchesDoNotCountForRetentionBytesAfterARestart() {
+        compactKeys(IntStream.range(0, 190).map(index -> index % 2 == 0 ? index : -1));
+        first.crash();
+        first.start();
+        cluster.electLeader(1, List.of(1, 2, 3));
+        cluster.scheduler.runForMs(20_000);
+        assertStartOffsets(0);
+
+        first.crash();
+        first.start();
+        cluster.electLeader(1, List.of(1, 2, 3));
+        configureTopic(Map.of("cleanup.policy", "compact,delete", "segment.bytes", "4096", "retention.bytes", "10000"));
+        cluster.scheduler.runForMs(20_000);
+        // The last 50 live batches start at offset 92.
+        assertThat(first.getLog().getStartOffset()).isBetween(60L, 92L);
     }
 
     @Test

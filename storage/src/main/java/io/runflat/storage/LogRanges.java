@@ -66,6 +66,9 @@ public interface LogRanges {
     /** Tells the expiry listener that compaction would leave {@code retention.bytes} after {@code endOffset}. */
     void reportExpiry(long endOffset);
 
+    /** Saves size retention a read of the held {@code range}, which has {@code sizeBytes} without gap batches if its state is {@code compaction}. */
+    void recordCompactedSize(OffsetRange range, CompactionState compaction, long sizeBytes);
+
     /** Size retention counts a compacted range only if it is clean up to {@code offset}. Lasts until the log is closed. */
     void setRequiredCleanOffset(long offset);
 

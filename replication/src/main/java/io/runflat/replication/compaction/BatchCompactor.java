@@ -10,10 +10,11 @@ final class BatchCompactor {
     /**
      * Batches that span the same offsets as their input.
      *
+     * @param liveBytes the size of {@code batches} without gap batches
      * @param hasTombstones whether any tombstone remains
      * @param hasNewTombstones whether one of them was not applied before this pass
      */
-    record Output(ByteBuf batches, boolean hasTombstones, boolean hasNewTombstones) {}
+    record Output(ByteBuf batches, int liveBytes, boolean hasTombstones, boolean hasNewTombstones) {}
 
     private static final int PREFETCH_COUNT = 64;
 
@@ -84,7 +85,7 @@ final class BatchCompactor {
             gapIndex = output.writerIndex();
             RecordBatches.writeEmptyBatch(output, leaderEpoch, baseOffset, (int) (endOffset - baseOffset));
         }
-        return new Output(output, hasTombstones, hasNewTombstones);
+        return new Output(output, RecordBatches.measureBytesWithoutGaps(output), hasTombstones, hasNewTombstones);
     }
 
     private boolean mapRecord(long offset, byte[] bytes, int keyIndex, int keyLength, boolean isTombstone) {

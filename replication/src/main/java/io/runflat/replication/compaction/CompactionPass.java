@@ -22,6 +22,7 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RangeData;
 import io.runflat.storage.RangeEncoding;
 import io.runflat.storage.WorkClass;
+import io.runflat.storage.WriteTimes;
 import io.runflat.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +69,7 @@ final class CompactionPass {
     private @Nullable ScheduledTask stepTimeout;
     private long measuredInputBytes;
     private long measuredOutputBytes;
+    private long measuredLiveBytes;
     private boolean mustRewrite;
     private boolean hasSkippedRange;
     private boolean finished;
@@ -211,7 +213,7 @@ final class CompactionPass {
         OffsetRange previous =
                 rangeIndex == 0 ? null : ranges.get(rangeIndex - 1).range();
         boolean isAtStart = previous == null || previous.endOffset() <= log.getStartOffset();
-        if (previous != null && !isAtStart && measuredOutputBytes < config.retentionBytes()) {
+        if (previous != null && !isAtStart && measuredLiveBytes < config.retentionBytes()) {
             rangeIndex--;
             measureChunk(previous.startOffset());
             return;
@@ -228,6 +230,7 @@ final class CompactionPass {
 
     private void measureChunk(long offset) {
         processChunk(offset, compactor::filterBatches, (chunk, output) -> {
+            measuredLiveBytes += output.liveBytes();
             measuredOutputBytes += output.batches().readableBytes();
             if (chunk.endOffset() < ranges.get(rangeIndex).range().endOffset()) {
                 measureChunk(chunk.endOffset());
@@ -380,10 +383,12 @@ final class CompactionPass {
             return;
         }
         restartTimeout();
-        current.writer.commitRange(current.createTimes(mapEndOffset, clock.estimateWriteTimeMs()), isReplaced -> {
+        WriteTimes times = current.createTimes(mapEndOffset, clock.estimateWriteTimeMs());
+        current.writer.commitRange(times, isReplaced -> {
             segment = null;
             if (isReplaced && !finished) {
                 CodeProbes.recordHit("compaction.segment_replaced");
+                log.getRanges().recordCompactedSize(current.getRange(), times.compaction(), current.getLiveBytes());
                 startRange();
             } else {
                 finishPass(false);

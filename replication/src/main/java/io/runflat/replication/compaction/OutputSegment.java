@@ -7,6 +7,7 @@ import io.runflat.metadata.CleanupPolicy;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.CompactionState;
 import io.runflat.storage.HeldRange;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.RangeWriter;
 import io.runflat.storage.WriteTimes;
 
@@ -24,7 +25,9 @@ final class OutputSegment {
     private final TopicConfig config;
     private final CleanupPolicy policy;
     private final long maxSizeBytes;
+    private final long startOffset;
     private long sizeBytes;
+    private long liveBytes;
     private long writeTimeMs;
     private long cleanOffset = Long.MAX_VALUE;
     private long purgeOffset;
@@ -34,6 +37,7 @@ final class OutputSegment {
     OutputSegment(RangeWriter writer, CompactionPlan plan, TopicConfig config, long maxSizeBytes) {
         this.maxSizeBytes = maxSizeBytes;
         this.writer = writer;
+        this.startOffset = writer.getEndOffset();
         this.plan = plan;
         this.config = config;
         this.policy = config.getCleanupPolicy();
@@ -43,6 +47,7 @@ final class OutputSegment {
     void addOutput(HeldRange input, BatchCompactor.Output output) {
         CompactionState state = input.times().compaction();
         sizeBytes += output.batches().readableBytes();
+        liveBytes += output.liveBytes();
         writeTimeMs = Math.max(writeTimeMs, input.times().writeTimeMs());
         cleanOffset = Math.min(cleanOffset, state.cleanOffset());
         purgeOffset = Math.max(purgeOffset, state.purgeOffset());
@@ -53,6 +58,14 @@ final class OutputSegment {
             tombstoneTimeMs = Math.max(tombstoneTimeMs, state.tombstoneTimeMs());
         }
         hasNewTombstones |= output.hasNewTombstones();
+    }
+
+    OffsetRange getRange() {
+        return new OffsetRange(startOffset, writer.getEndOffset());
+    }
+
+    long getLiveBytes() {
+        return liveBytes;
     }
 
     /** Returns whether {@code batches} were small enough to be kept for the next append. */

@@ -17,7 +17,7 @@ final class LogRetention {
 
     LogRetention(JournaledLog log, RangeTracker ranges) {
         this.ranges = ranges;
-        this.sizes = new PartialExtentSizes(log, ranges);
+        this.sizes = ranges.getExtentSizes();
         this.lagWindow = new LagWindow(log);
         this.log = log;
         this.state = log.state;

@@ -7,6 +7,7 @@ import io.runflat.storage.AbsentRange;
 import io.runflat.storage.CompactionState;
 import io.runflat.storage.EpochHistory;
 import io.runflat.storage.HeldRange;
+import io.runflat.storage.LogConfig;
 import io.runflat.storage.LogRanges;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
@@ -35,6 +36,7 @@ final class RangeTracker implements LogRanges {
     private final ColdLogReader coldReader;
     private final RangeReader reader;
     private final PurgeGuard purgeGuard;
+    private final PartialExtentSizes extentSizes;
 
     /** The first absent offset before each replacement or deletion that is not yet durable, in WAL order. */
     private final Queue<Long> undurableAbsentOffsets = new ArrayDeque<>(0);
@@ -48,6 +50,7 @@ final class RangeTracker implements LogRanges {
         this.coldReader = coldReader;
         this.reader = new RangeReader(log, damage);
         this.purgeGuard = new PurgeGuard(log);
+        this.extentSizes = new PartialExtentSizes(log, this);
     }
 
     @Override
@@ -161,6 +164,21 @@ final class RangeTracker implements LogRanges {
     @Override
     public boolean canFlush() {
         return !log.shard.services.context().status().hasRecentDiskFullError();
+    }
+
+    @Override
+    public void recordCompactedSize(OffsetRange range, CompactionState compaction, long sizeBytes) {
+        Extent extent = state.extents.findExtent(range.startOffset());
+        if (log.getConfig().retentionBytes() != LogConfig.UNLIMITED
+                && extent != null
+                && range.equals(new OffsetRange(extent.startOffset(), extent.endOffset()))
+                && compaction.equals(extent.segment().compaction())) {
+            extentSizes.recordSize(extent, sizeBytes);
+        }
+    }
+
+    PartialExtentSizes getExtentSizes() {
+        return extentSizes;
     }
 
     long getRequiredCleanOffset() {
