@@ -18,6 +18,6 @@ batch for memory. That ends the deferral at once, unless a connection whose batc
 
 **Tests.** `DeferredHandoverTest`.
 
-**Open.** A pipelining producer without idempotence, such as a busy librdkafka with default settings, still makes that partition's other producers and timestamp lookups wait for up
-to 15 s (`pipeliningProducerDoesNotDelayAnIdempotentBatch`, expected to fail). A move after that can reorder its batches. So can a burst of a producer that was idle at the move.
+**Open.** A pipelining producer without idempotence, such as a busy librdkafka with default settings, can still [delay other clients](bug-pipelining-producer-delays-other-producers.md) for up
+to 15 s. A move after that can reorder its batches. So can a burst of a producer that was idle at the move.
 Cold reads are [served from a peer](bug-pipelining-producer-delays-cold-reads.md).

@@ -15,4 +15,4 @@ On real processes, with the leader's reads and writes stalled under a librdkafka
 
 **Cost.** Each shard reads 1 MiB at a time in this way, over the network. Both disks read the data.
 
-**Still open.** Timestamp lookups wait, and so do other producers once the leader's memory is full. Only a move helps those producers, and it can reorder.
+**Still open.** Timestamp lookups wait, and so do other producers once the leader's [memory reserve](bug-pipelining-producer-delays-other-producers.md) is full. Only a move helps those producers, and it can reorder.

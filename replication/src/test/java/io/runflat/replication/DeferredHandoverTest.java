@@ -22,6 +22,7 @@ class DeferredHandoverTest {
     private static final long CONNECTION_ID = 1;
     private static final long IDEMPOTENT_CONNECTION_ID = 2;
     private static final long PRODUCER_ID = 42;
+    private static final long RETRYING_PRODUCER_ID = 41;
 
     /** Exceeds the memory, so the first offsets are only on the disk. */
     private static final int INITIAL_BATCH_COUNT = 1_000;
@@ -31,7 +32,8 @@ class DeferredHandoverTest {
 
     @BeforeEach
     void requestHandover() {
-        for (long value = 0; value < INITIAL_BATCH_COUNT; value++) {
+        cluster.waitForResult(leader.append(0, RETRYING_PRODUCER_ID, 0, 0, IDEMPOTENT_CONNECTION_ID));
+        for (long value = 1; value < INITIAL_BATCH_COUNT; value++) {
             cluster.waitForResult(leader.append(value));
         }
         cluster.waitForResult(leader.appendFromClient(0, CONNECTION_ID));
@@ -64,6 +66,14 @@ class DeferredHandoverTest {
     void idleConnectionDoesNotKeepTheLeaderWhileATimestampLookupWaits() {
         leader.setReadsStalled(true);
         leader.getPartition().findBatchByTimestamp(0, 0, _ -> {});
+
+        assertHandoverWithin(400);
+    }
+
+    @Test
+    void idleConnectionDoesNotKeepTheLeaderWhileARetryWaitsForItsOriginal() {
+        leader.setReadsStalled(true);
+        leader.append(0, RETRYING_PRODUCER_ID, 0, 0, IDEMPOTENT_CONNECTION_ID);
 
         assertHandoverWithin(400);
     }
@@ -146,9 +156,7 @@ class DeferredHandoverTest {
 
     @Test
     void producerWithoutIdempotenceThatAloneWaitsForMemoryKeepsTheLeader() {
-        while (hasMemoryCapacity()) {
-            sendBatches(5, 5);
-        }
+        fillMemory();
         sendBatches(500, 5_000);
 
         assertThat(hasProposedHandover()).isFalse();
@@ -197,15 +205,67 @@ class DeferredHandoverTest {
     }
 
     @Test
-    @ExpectedToFail(value = "pipelining-producer-keeps-leader-on-slow-disk", withExceptions = AssertionError.class)
     void pipeliningProducerDoesNotDelayAnIdempotentBatch() {
-        while (hasMemoryCapacity()) {
-            sendBatches(5, 5);
-        }
+        fillMemory();
         TestBroker.AppendResult result = leader.append(0, PRODUCER_ID, 0, 0, IDEMPOTENT_CONNECTION_ID);
         sendBatches(50, 2_000);
 
         assertThat(result.error == PartitionError.NONE || hasProposedHandover()).isTrue();
+    }
+
+    @Test
+    void idempotentBatchesCommitWhileAPipeliningProducerKeepsItsLeaderAndOrder() {
+        fillMemory();
+        List<TestBroker.AppendResult> heldResults = new ArrayList<>();
+        for (int sequence = 0; sequence < 40; sequence++) {
+            heldResults.add(leader.appendFromClient(sequence, CONNECTION_ID));
+            assertThat(appendIdempotentBatch(sequence, 50).error).isEqualTo(PartitionError.NONE);
+        }
+        assertThat(heldResults).noneMatch(result -> result.error == PartitionError.NONE);
+
+        leader.setDiskStalled(false);
+        heldResults.forEach(cluster::waitForResult);
+
+        assertThat(heldResults).allMatch(result -> result.error == PartitionError.NONE);
+        assertThat(heldResults).extracting(result -> result.baseOffset).isSorted();
+        assertThat(hasProposedHandover()).isFalse();
+    }
+
+    @Test
+    void commitsFromTheMemoryReserveDoNotExtendTheWaitOfAPipeliningProducer() {
+        fillMemory();
+        sendBatches(5, 10);
+        for (int sequence = 0; sequence < 31; sequence++) {
+            appendIdempotentBatch(sequence, 500);
+        }
+
+        assertThat(hasProposedHandover()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "pipelining-producer-keeps-leader-on-slow-disk", withExceptions = AssertionError.class)
+    void pipeliningProducerDoesNotDelayIdempotentBatchesBeyondTheMemoryReserve() {
+        fillMemory();
+        sendBatches(5, 10);
+        TestBroker.AppendResult result = appendIdempotentBatch(0, 10);
+        for (int sequence = 1; sequence < INITIAL_BATCH_COUNT && result.error == PartitionError.NONE; sequence++) {
+            result = appendIdempotentBatch(sequence, 10);
+        }
+        cluster.scheduler.runForMs(2_000);
+
+        assertThat(result.error == PartitionError.NONE || hasProposedHandover()).isTrue();
+    }
+
+    private void fillMemory() {
+        while (hasMemoryCapacity()) {
+            sendBatches(5, 5);
+        }
+    }
+
+    private TestBroker.AppendResult appendIdempotentBatch(int sequence, long waitMs) {
+        TestBroker.AppendResult result = leader.append(sequence, PRODUCER_ID, 0, sequence, IDEMPOTENT_CONNECTION_ID);
+        cluster.scheduler.runForMs(waitMs);
+        return result;
     }
 
     /** Stalls the leader's reads, and reads the initial batches as a parked fetch does. The returned list grows. */

@@ -191,7 +191,7 @@ public final class AdmissionRules {
             return new Reject(PartitionError.TOO_MANY_PRODUCERS);
         }
         if (!earlier.containsReason(Wait.MEMORY)
-                && replica.getStore().hasCapacity(batch.length)
+                && hasMemory(batch, leader, earlier)
                 && !log.exceedsUncommittedLimit(batch.length)) {
             return new Append(leader);
         }
@@ -202,10 +202,23 @@ public final class AdmissionRules {
                 && !batch.identity.isIdempotent()
                 && (health == DirectoryHealth.HEALTHY || health == DirectoryHealth.DEGRADED);
         if (canWait(batch, mustKeepOrder ? LONG_WAIT_MS : SHORT_WAIT_MS)) {
-            return Wait.MEMORY;
+            return batch.keepsOrderInHandover() ? Wait.MEMORY : Wait.UNRESERVED_MEMORY;
         }
         CodeProbes.recordHit("replication.held_appends_refused");
         return new Reject(PartitionError.STORAGE_ERROR);
+    }
+
+    boolean hasUnreservedMemory(IncomingBatch batch, WaitingBatches earlier) {
+        return !earlier.containsReason(Wait.UNRESERVED_MEMORY)
+                && replica.getStore().hasCapacity(batch.length);
+    }
+
+    /** While the handover is deferred for the order of some producers, the batches of the others may use the memory reserve. */
+    private boolean hasMemory(IncomingBatch batch, Leader leader, WaitingBatches earlier) {
+        return hasUnreservedMemory(batch, earlier)
+                || (leader.isHandoverDeferred()
+                        && batch.keepsOrderInHandover()
+                        && replica.getStore().hasLeaderReserveCapacity(batch.length));
     }
 
     /**

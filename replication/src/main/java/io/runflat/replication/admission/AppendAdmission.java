@@ -117,10 +117,8 @@ public final class AppendAdmission {
         }
         switch (rules.decideBatch(batch, leader, waiting)) {
             case Wait reason -> {
-                if (reason == Wait.MEMORY
-                        && leader != null
-                        && (batch.identity.isIdempotent() || batch.isForwardable())) {
-                    leader.getDiskWaits().recordHeldBatch(replica.getShard().getTimeMs());
+                if (leader != null) {
+                    recordDiskWait(batch, reason, leader);
                 }
                 return holdBatch(batch, reason);
             }
@@ -140,6 +138,15 @@ public final class AppendAdmission {
         return true;
     }
 
+    private void recordDiskWait(IncomingBatch batch, Wait reason, Leader leader) {
+        long nowMs = replica.getShard().getTimeMs();
+        if (reason == Wait.MEMORY) {
+            leader.getDiskWaits().recordHeldBatch(nowMs);
+        } else if (reason == Wait.STORED_BATCH || reason == Wait.LOG_SEARCH || reason == Wait.TIMESTAMP_LOOKUP) {
+            leader.getDiskWaits().recordPendingSearch(batch.arrivalTimeMs, nowMs);
+        }
+    }
+
     private boolean holdBatch(IncomingBatch batch, @Nullable Wait reason) {
         if (reason == Wait.PREDECESSOR && !passRunning) {
             CodeProbes.recordHit("replication.early_batch_held");
@@ -150,6 +157,11 @@ public final class AppendAdmission {
     }
 
     private void appendBatch(IncomingBatch batch, Leader leader) {
+        if (leader.isHandoverDeferred() && batch.keepsOrderInHandover() && !rules.hasUnreservedMemory(batch, waiting)) {
+            replica.getStore().chargeLeaderReserve();
+            // The batch counts as held, so that its commit does not extend the deferral.
+            leader.getDiskWaits().recordHeldBatch(replica.getShard().getTimeMs());
+        }
         long logAppendTimeMs = Decision.NO_TIMESTAMP;
         if (batch.origin != null && replica.getTopic().config().logAppendTime()) {
             logAppendTimeMs = replica.getShard().getLoop().getClock().getWallClockMs();

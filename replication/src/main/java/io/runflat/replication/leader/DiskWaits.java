@@ -65,6 +65,13 @@ public final class DiskWaits {
         lastHeldBatchMs = nowMs;
     }
 
+    /** Called on each tick while an idempotent batch waits for its comparison with the log. */
+    public void recordPendingSearch(long arrivalTimeMs, long nowMs) {
+        if (nowMs - arrivalTimeMs >= SLOW_READ_MS) {
+            recordHeldBatch(nowMs);
+        }
+    }
+
     boolean hasWaitingClient(long nowMs) {
         return Math.min(logStartWaitMs, Math.min(readStartMs, lookupStartMs)) <= nowMs - SLOW_READ_MS
                 || nowMs - lastHeldBatchMs < HELD_BATCH_RETENTION_MS;
