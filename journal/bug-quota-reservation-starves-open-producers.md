@@ -6,12 +6,16 @@
 
 **Cause.** The [reservation](bug-quota-starves-closed-producer.md) charges all input of a closed connection at once. Open connections were muted for that whole deficit.
 
-**Fix.** A throttle time excludes the reserved bytes that still wait. After each request, a closed connection is muted for at least that throttle time less one second, so it shares the rate with open ones.
+**Fix.** `QuotaBucket` guarantees half of the rate to the requests that a mute paces, whatever deficit the queued ones have caused. What passes the deficit in this way
+is also charged to the bucket of overdue first requests, so both together stay within the rate.
 
-**Failed attempt.** With the exclusion alone, the reservation took the whole rate. The Java producer's latency grew by 3 s per send, to 31 s.
+| Failed attempt | Result |
+|---|---|
+| Exclude the reserved bytes from throttle times | The reservation took the whole rate. The Java producer's latency grew by 3 s per send, to 31 s |
+| Also mute a closed connection after each request as long as an open one | A first request follows no mute, so many short-lived producers still took the whole rate |
 
-**Tests.** `QuotaTest`: `waitingRequestsOfAClosedConnectionDoNotThrottleAnOpenConnection`, `closedAndOpenConnectionsShareTheRate`.
+**Tests.** `QuotaTest`: `waitingRequestsOfAClosedConnectionDoNotThrottleAnOpenConnection`, `closedAndOpenConnectionsShareTheRate`,
+`throttleTimeDoesNotGrowWhileFirstRequestsUseTheRate`, `overdueRequestsAndAnEstablishedConnectionShareTheRate`.
 
-**Cost.** By reading, the traffic of open connections can delay a closed connection's later requests behind those of a newer connection.
-
-**Still open.** A connection's first request follows no mute, so many short-lived producers can take the whole rate. `throttleTimeDoesNotGrowWhileFirstRequestsUseTheRate` shows this for `acks=0` and is expected to fail. By reading, first requests that pass after half of their timeout have the same effect.
+**Cost.** Reservations keep their due times, so the total can be 1.5 times the rate until they are stored. New connections then wait for that excess, up to half of their
+timeout, and after that for a recent request of an open connection.

@@ -8,6 +8,10 @@
 
 **Fix.** Each connection's first response with records is also charged to the quota's second bucket. During a deficit, a first Fetch may take half of that bucket's balance. A reservation does not help here, because the client closes the connection before it is due. The seventh consumer now got 4,800 records and the others 10,736 to 12,688. Short-lived consumers still read as much as one long-lived consumer.
 
-**Test.** `QuotaTest.reconnectingConsumersShareTheRateDuringTheDeficitOfOthers`.
+First responses that had passed no deficit could still keep that bucket empty. They are no longer charged to it while a refused consumer is unserved.
+Never charging them was rejected: by calculation, a sequence of short-lived consumers would get one more response beyond the rate.
 
-**Cost.** Such a consumer gets less than an equal share. It can get nothing while the first responses of other connections use [half of the rate](bug-quota-first-fetches-starve-consumers.md). `QuotaTest.reconnectingConsumerGetsRecordsWhileOtherFirstFetchesUseTheirRate` is expected to fail.
+**Tests.** `QuotaTest`: `reconnectingConsumersShareTheRateDuringTheDeficitOfOthers`, `reconnectingConsumerGetsRecordsWhileOtherFirstFetchesUseTheirRate`.
+
+**Cost.** Such a consumer gets less than an equal share. All first fetches that arrive during a deficit compete for [half of the rate](bug-quota-first-fetches-starve-consumers.md)
+by their arrival time, because nothing identifies a consumer across its connections.

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QuotaTest {
     private static final int BYTES_PER_SECOND = 100_000;
@@ -227,7 +226,6 @@ class QuotaTest {
     }
 
     @Test
-    @ExpectedToFail(value = "quota-starves-reconnecting-consumer", withExceptions = AssertionError.class)
     void reconnectingConsumerGetsRecordsWhileOtherFirstFetchesUseTheirRate() {
         setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.CONSUMER_BYTE_RATE, BYTES_PER_SECOND);
         broker.getPartition(topic, 0).addBatch(createBatch(2 * BYTES_PER_SECOND));
@@ -363,16 +361,44 @@ class QuotaTest {
         assertThat(produceBytes(established, BYTES_PER_SECOND)).isBetween(1_900, 2_100);
     }
 
-    /** Two open connections with these requests of 3 s would each be throttled for 6 s. A reservation leads by 1 s. */
+    /** Two open connections with these requests of 3 s would each be throttled for 6 s. */
     @Test
     void closedAndOpenConnectionsShareTheRate() {
         assertThat(measureMaxThrottleTimeMs(1, 8)).isLessThan(7_100);
     }
 
     @Test
-    @ExpectedToFail(value = "quota-reservation-starves-open-producers", withExceptions = AssertionError.class)
     void throttleTimeDoesNotGrowWhileFirstRequestsUseTheRate() {
         assertThat(measureMaxThrottleTimeMs(8, 1)).isLessThan(7_100);
+    }
+
+    /** Closed connections cause the deficit. New connections send the whole rate, and become overdue after 15 s. */
+    @Test
+    void overdueRequestsAndAnEstablishedConnectionShareTheRate() {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND / 10);
+        TestClient established = broker.connectClient();
+        produceBytes(established, 10);
+        IntStream.range(0, 200).forEach(_ -> {
+            TestClient client = broker.connectClient();
+            client.sendWithoutResponse(
+                    createProduce(topic, createBatch(BYTES_PER_SECOND / 10)).setAcks((short) 0), 12);
+            client.channel.finishAndReleaseAll();
+        });
+        long startMs = broker.process.getMonotonicMs();
+
+        for (int round = 0; round < 40; round++) {
+            sendBatches(broker.connectClient(), 1, BYTES_PER_SECOND / 10);
+            sendBatches(broker.connectClient(), 1, BYTES_PER_SECOND / 10);
+            int throttleTimeMs = produceBytes(established, BYTES_PER_SECOND / 10);
+            assertThat(throttleTimeMs).isBetween(1_900, 2_100);
+            broker.scheduler.runForMs(throttleTimeMs);
+        }
+
+        // The reservations are stored at the rate, and all other requests together at no more than the rate.
+        long elapsedSeconds = (broker.process.getMonotonicMs() - startMs) / 1_000;
+        assertThat((long) broker.getPartition(topic, 0).batches.size() - elapsedSeconds)
+                .isBetween(elapsedSeconds * 3 / 4, elapsedSeconds);
+        broker.scheduler.runForMs(400_000);
     }
 
     private int measureMaxThrottleTimeMs(int closedConnectionCount, int requestsPerConnection) {

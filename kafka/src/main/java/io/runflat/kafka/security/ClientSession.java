@@ -26,9 +26,6 @@ public final class ClientSession {
     /** Bounds the time for which a connection is not read. The remaining delay applies after the next request. */
     private static final long MAX_THROTTLE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
-    /** How much earlier than an unreserved request's mute that of a reserved one may end. A larger lead throttles others longer. */
-    private static final long RESERVATION_LEAD_NANOS = TimeUnit.SECONDS.toNanos(1);
-
     private static final long NOT_MUTED = Long.MIN_VALUE;
 
     private final ClientSecurity security;
@@ -47,6 +44,11 @@ public final class ClientSession {
     private boolean hasFetched;
     private volatile boolean hasFetchedRecords;
     private volatile boolean fetchBypassedDeficit;
+    private volatile boolean fetchWasRefused;
+
+    /** Whether the next Produce request that is charged has waited for the deficit or for its reservation. */
+    private boolean produceWasQueued;
+
     private @Nullable ProduceReservation reservation;
 
     /** When the deficit that the first Produce request found on its arrival is repaid. */
@@ -159,7 +161,7 @@ public final class ClientSession {
     /**
      * Returns the quota's limit for the bytes of a Fetch response. One second of the rate keeps each mute short.
      *
-     * <p>A connection's first Fetch follows no mute, so during a deficit it gets {@link ByteQuotas#getFirstFetchMaxBytes}. A
+     * <p>A connection's first Fetch follows no mute, so during a deficit it gets {@link QuotaBucket#admitFirstFetch}. A
      * consumer that times out in each mute sends no other. If the result is 0, the connection is muted until the current
      * deficit is repaid. Only on the connection's loop.
      */
@@ -175,9 +177,10 @@ public final class ClientSession {
         if (deficitNanos == 0) {
             return limit.bytesPerSecond();
         }
-        long maxBytes = security.quotas().getFirstFetchMaxBytes(limit, nowNanos);
+        long maxBytes = security.quotas().getBucket(limit, nowNanos).admitFirstFetch(nowNanos);
         fetchBypassedDeficit = maxBytes > 0;
         if (maxBytes == 0) {
+            fetchWasRefused = true;
             muteConnection(deficitNanos, 0, nowNanos);
         }
         return maxBytes;
@@ -186,7 +189,7 @@ public final class ClientSession {
     /**
      * Returns whether the request is the connection's first Produce and must wait for the deficit at its arrival, and then
      * mutes the connection. The request calls this again after each mute. After half of its {@code timeoutMs} it may pass the
-     * deficit; see {@link ByteQuotas#tryAdmitOverdueRequest}. Only on the connection's loop.
+     * deficit; see {@link QuotaBucket#tryAdmitOverdueRequest}. Only on the connection's loop.
      */
     public boolean muteFirstProduce(String clientId, int byteCount, int timeoutMs) {
         ByteQuotas.Limit limit = hasProduced ? null : findLimit(QuotaKey.Type.PRODUCER_BYTE_RATE, clientId);
@@ -197,12 +200,13 @@ public final class ClientSession {
                 firstProduceDueNanos = nowNanos + chargeBytes(limit, 0, nowNanos);
                 waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(timeoutMs / 2, 1));
             } else if (nowNanos < firstProduceDueNanos) {
-                waitNanos = security.quotas().tryAdmitOverdueRequest(limit, byteCount, nowNanos);
+                waitNanos = security.quotas().getBucket(limit, nowNanos).tryAdmitOverdueRequest(byteCount, nowNanos);
             }
             waitNanos = Math.min(waitNanos, firstProduceDueNanos - nowNanos);
             muteConnection(waitNanos, 0, nowNanos);
         }
         hasProduced = waitNanos <= 0;
+        produceWasQueued |= !hasProduced;
         return !hasProduced;
     }
 
@@ -218,6 +222,7 @@ public final class ClientSession {
             long waitNanos = Math.min(current.getWaitNanos(nowNanos), MAX_THROTTLE_NANOS);
             if (waitNanos > 0) {
                 muteConnection(waitNanos, 0, nowNanos);
+                produceWasQueued = true;
                 return true;
             }
         }
@@ -238,6 +243,7 @@ public final class ClientSession {
     /** Reserves a closed connection's input in the quota of the last {@link #muteUntilReservationIsDue}. Only on its loop. */
     public void reserveProduceBytes(long totalBytes) {
         if (reservation != null) {
+            produceWasQueued = true;
             reservation.reserveBytes(totalBytes, clock.getMonotonicNanos());
         }
     }
@@ -264,24 +270,33 @@ public final class ClientSession {
     }
 
     private long chargeProducedBytes(ByteQuotas.Limit limit, int byteCount, long nowNanos) {
-        long waitNanos = reservation != null && reservation.tryConsumeBytes(byteCount)
-                ? Math.max(
-                        reservation.getWaitNanos(nowNanos),
-                        security.quotas().chargeUnreservedBytes(limit, 0, nowNanos) - RESERVATION_LEAD_NANOS)
-                : security.quotas().chargeUnreservedBytes(limit, byteCount, nowNanos);
-        return Math.min(waitNanos, MAX_THROTTLE_NANOS);
+        QuotaBucket bucket = security.quotas().getBucket(limit, nowNanos);
+        if (reservation == null || !reservation.tryConsumeBytes(byteCount)) {
+            bucket.chargeBytes(byteCount, nowNanos);
+        }
+        long throttleNanos = bucket.throttleProduce(byteCount, produceWasQueued, nowNanos);
+        produceWasQueued = reservation != null && reservation.hasReservedBytes();
+        return Math.min(
+                produceWasQueued ? Objects.requireNonNull(reservation).getWaitNanos(nowNanos) : throttleNanos,
+                MAX_THROTTLE_NANOS);
     }
 
     private long chargeFetchedBytes(ByteQuotas.Limit limit, int byteCount, long nowNanos) {
         if (!hasFetchedRecords) {
             hasFetchedRecords = true;
-            security.quotas().chargeFirstFetchedBytes(limit, byteCount, fetchBypassedDeficit, nowNanos);
+            QuotaBucket bucket = security.quotas().getBucket(limit, nowNanos);
+            if (fetchBypassedDeficit) {
+                bucket.chargeBypassingFetch(byteCount, nowNanos);
+            } else {
+                bucket.chargeFirstFetch(byteCount, fetchWasRefused, nowNanos);
+            }
         }
         return chargeBytes(limit, byteCount, nowNanos);
     }
 
     private long chargeBytes(ByteQuotas.Limit limit, int byteCount, long nowNanos) {
-        return Math.min(security.quotas().chargeBytes(limit, byteCount, nowNanos), MAX_THROTTLE_NANOS);
+        return Math.min(
+                security.quotas().getBucket(limit, nowNanos).chargeBytes(byteCount, nowNanos), MAX_THROTTLE_NANOS);
     }
 
     private void muteConnection(long durationNanos, int chargedBytes, long nowNanos) {

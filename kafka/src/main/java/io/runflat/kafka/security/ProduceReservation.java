@@ -1,7 +1,5 @@
 package io.runflat.kafka.security;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 /**
  * The bytes of one connection's waiting Produce requests that are already charged to {@code limit}. A request is due when the
  * bytes that were charged before it are repaid, so later requests cannot starve it. Owned by the connection's loop.
@@ -17,9 +15,6 @@ final class ProduceReservation {
     /** When all of {@link #reservedBytes} are repaid. */
     private long endNanos;
 
-    /** The quota's counter that includes {@link #reservedBytes}. It is retained because {@link #quotas} can evict its bucket. */
-    private AtomicLong reservedByteCounter = new AtomicLong();
-
     ProduceReservation(ByteQuotas quotas, ByteQuotas.Limit limit) {
         this.quotas = quotas;
         this.limit = limit;
@@ -32,13 +27,16 @@ final class ProduceReservation {
     /** Increases the reservation to at least {@code totalBytes}. */
     void reserveBytes(long totalBytes, long nowNanos) {
         if (totalBytes > reservedBytes) {
-            endNanos = nowNanos + quotas.chargeBytes(limit, totalBytes - reservedBytes, nowNanos);
+            endNanos = nowNanos + quotas.getBucket(limit, nowNanos).chargeBytes(totalBytes - reservedBytes, nowNanos);
             if (reservedBytes == 0) {
                 nextDueNanos = computeStartNanos(totalBytes);
-                reservedByteCounter = quotas.getReservedByteCounter(limit, nowNanos);
             }
-            setReservedBytes(totalBytes);
+            reservedBytes = totalBytes;
         }
+    }
+
+    boolean hasReservedBytes() {
+        return reservedBytes > 0;
     }
 
     /** Returns the time until the next request is due. */
@@ -51,7 +49,7 @@ final class ProduceReservation {
         if (byteCount > reservedBytes) {
             return false;
         }
-        setReservedBytes(reservedBytes - byteCount);
+        reservedBytes -= byteCount;
         nextDueNanos = computeStartNanos(reservedBytes);
         return true;
     }
@@ -59,14 +57,9 @@ final class ProduceReservation {
     /** Refunds the bytes that no request has consumed. */
     void releaseBytes(long nowNanos) {
         if (reservedBytes > 0) {
-            quotas.chargeBytes(limit, -reservedBytes, nowNanos);
-            setReservedBytes(0);
+            quotas.getBucket(limit, nowNanos).chargeBytes(-reservedBytes, nowNanos);
+            reservedBytes = 0;
         }
-    }
-
-    private void setReservedBytes(long byteCount) {
-        reservedByteCounter.addAndGet(byteCount - reservedBytes);
-        reservedBytes = byteCount;
     }
 
     private long computeStartNanos(long byteCount) {

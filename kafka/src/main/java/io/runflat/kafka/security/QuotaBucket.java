@@ -1,0 +1,101 @@
+package io.runflat.kafka.security;
+
+import io.runflat.common.TokenBucket;
+import io.runflat.metadata.security.QuotaKey;
+
+/**
+ * The balance of one quota. A mute paces the requests of established connections, but not a connection's first request or
+ * the input of a closed one. During a deficit, each of these two classes is entitled to half of the rate. Thread-safe.
+ */
+final class QuotaBucket {
+    private static final double GUARANTEED_RATE_FRACTION = 0.5;
+    private static final double NANOS_PER_SECOND = 1e9;
+
+    /** In bytes per second. */
+    private final double rate;
+
+    private final TokenBucket allBytes;
+
+    /** Limits the requests that bypass the deficit of {@link #allBytes}, to which they are charged too. */
+    private final TokenBucket bypassBytes;
+
+    /** When the paced Produce requests are repaid at the guaranteed rate, or the deficit ends if that is earlier. */
+    private long pacedDueNanos;
+
+    /** The connections whose first Fetch was refused since the last bypass, and that have received no records yet. */
+    private long refusedFetchCount;
+
+    QuotaBucket(QuotaKey.Type type, long bytesPerSecond, long nowNanos) {
+        this.rate = (double) bytesPerSecond;
+        // A client that was idle may use one second of its rate at once.
+        this.allBytes = new TokenBucket(rate, rate, nowNanos);
+        this.bypassBytes = new TokenBucket(
+                type == QuotaKey.Type.CONSUMER_BYTE_RATE ? rate * GUARANTEED_RATE_FRACTION : rate, rate, nowNanos);
+        this.pacedDueNanos = nowNanos;
+    }
+
+    boolean isFull(long nowNanos) {
+        return allBytes.isFull(nowNanos);
+    }
+
+    /** Returns the time until the deficit is repaid. A negative {@code byteCount} is a refund. */
+    long chargeBytes(long byteCount, long nowNanos) {
+        return allBytes.consumeTokens((double) byteCount, nowNanos);
+    }
+
+    /**
+     * Returns the mute that follows a Produce request whose {@code byteCount} is already charged. A request that
+     * {@code wasQueued} for the deficit does not extend the mutes of others beyond their guaranteed rate.
+     */
+    synchronized long throttleProduce(int byteCount, boolean wasQueued, long nowNanos) {
+        long deficitNanos = allBytes.getWaitNanos(nowNanos);
+        long earlierNanos = Math.max(pacedDueNanos - nowNanos, 0);
+        long fullRateNanos = (long) Math.ceil(byteCount / rate * NANOS_PER_SECOND);
+        long guaranteedRateNanos = (long) (fullRateNanos / GUARANTEED_RATE_FRACTION);
+        if (!wasQueued) {
+            pacedDueNanos = nowNanos + Math.min(deficitNanos, earlierNanos + guaranteedRateNanos);
+            if (earlierNanos + guaranteedRateNanos < deficitNanos) {
+                // Overdue requests get only the remaining rate, so that both together do not increase the deficit.
+                bypassBytes.consumeTokens(byteCount, nowNanos);
+            }
+        }
+        // The share of the queued requests can elapse during the wait for earlier ones.
+        return Math.min(deficitNanos, Math.max(earlierNanos + fullRateNanos, guaranteedRateNanos));
+    }
+
+    /** Returns 0 if a first Produce request that would time out may bypass the deficit, or else the time until the next one may. */
+    long tryAdmitOverdueRequest(int byteCount, long nowNanos) {
+        return bypassBytes.tryConsumeTokens(byteCount, nowNanos) ? 0 : Math.max(bypassBytes.getWaitNanos(nowNanos), 1);
+    }
+
+    /**
+     * Returns how many bytes a connection's first Fetch may get in spite of a deficit, or 0 if it is refused. It leaves half of
+     * the balance, so that one reconnecting consumer does not starve another.
+     */
+    synchronized long admitFirstFetch(long nowNanos) {
+        long maxBytes = (long) Math.max(bypassBytes.getBalance(nowNanos) / 2, 0);
+        if (maxBytes == 0) {
+            refusedFetchCount++;
+        }
+        return maxBytes;
+    }
+
+    /** Counts a first response with records that {@link #admitFirstFetch} has admitted, in addition to {@link #chargeBytes}. */
+    synchronized void chargeBypassingFetch(int byteCount, long nowNanos) {
+        refusedFetchCount = 0;
+        bypassBytes.consumeTokens(byteCount, nowNanos);
+    }
+
+    /**
+     * Like {@link #chargeBypassingFetch}, for any other first response with records. These can exceed the guaranteed rate
+     * indefinitely, so they take only a balance for which no refused consumer waits.
+     */
+    synchronized void chargeFirstFetch(int byteCount, boolean wasRefused, long nowNanos) {
+        if (wasRefused && refusedFetchCount > 0) {
+            refusedFetchCount--;
+        }
+        if (refusedFetchCount == 0) {
+            bypassBytes.tryConsumeTokens(byteCount, nowNanos);
+        }
+    }
+}
