@@ -1,4 +1,4 @@
-# A position in a deleted topic is committed to its successor (open)
+# A position in a deleted topic is committed to its successor (partly fixed)
 
 **Found by** a model.
 
@@ -17,6 +17,15 @@ A tester (a model) then showed that default Java consumers skipped records, whic
 **Rejected.** An error would fail `commitSync` in programs that survive a recreation today. Forcing a rebalance would make a consumer with `auto.offset.reset=latest` skip records.
 No rule on epochs covers a commit without one, a tool that copies offsets with their old epochs, or Sarama, which repeats the epoch that it fetched at its start.
 
-**Untried.** Store offset 0 with the old epoch, and only for a name that had a predecessor.
+Storing offset 0 would make a Java consumer reset its position once the log start has advanced.
 
-**Test.** `OffsetApisTest.positionInADeletedTopicIsNotCommittedToItsSuccessor` is expected to fail.
+**Fix.** The commit is stored unchanged. It is marked if the name [had a predecessor](bug-new-topic-holds-first-batches.md) and a Java or librdkafka member commits an epoch below the topic's first.
+Java clients fetch it unchanged, and all others fetch offset 0. OffsetForLeaderEpoch answers a predecessor's epoch with the new topic's first, so the position after a truncation is not marked.
+On real processes, the next kafka-python 2.3 or confluent-kafka 2.14 consumer read 58 of 100 records before, and now reads all.
+
+**Cost.** One byte per stored offset. If the new topic's log start has advanced, offset 0 is out of range and `auto.offset.reset` applies: with `latest`, confluent-kafka read 0 of 90 records instead of 58.
+
+**Still open.** Commits of other clients, without an epoch, or without a membership. The last cannot be distinguished from a tool's copy. The Java admin client still reports the old position.
+
+**Tests.** `MembershipApisTest.membersPositionInADeletedTopicIsServedOnlyToClientsThatValidateIt` and `OffsetQueryTest.predecessorEpochEndsAtTheLogStartInTheFirstEpochOfTheSuccessor`.
+`OffsetApisTest.positionInADeletedTopicIsNotCommittedToItsSuccessor` is expected to fail.

@@ -9,6 +9,8 @@ import io.runflat.controller.protocol.CreateTopicsRequest;
 import io.runflat.controller.protocol.DeleteTopicsRequest;
 import io.runflat.controller.protocol.Outcome;
 import io.runflat.controller.protocol.UnregisterBrokerRequest;
+import io.runflat.metadata.TopicCreation;
+import io.runflat.metadata.TopicInfo;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,19 @@ class TopicRecreationTest {
         long startTimeMs = cluster.scheduler.getNowMs();
         assertThat(createSuccessor().isSuccess()).isTrue();
         assertThat(cluster.scheduler.getNowMs() - startTimeMs).isGreaterThan(1_000);
+    }
+
+    @Test
+    void recordsAPredecessorOnlyForTheNameOfADeletedTopic() {
+        assertThat(cluster.send(deletion).outcomes()).containsExactly(Outcome.SUCCESS);
+        cluster.createPartition("other", 3);
+        assertThat(createSuccessor().isSuccess()).isTrue();
+
+        for (String name : List.of("topic", "other")) {
+            TopicInfo topic = cluster.getImage().topicsByName().get(name);
+            assertThat(topic.creation())
+                    .isEqualTo(new TopicCreation(topic.partitions().getFirst().leaderEpoch(), name.equals("topic")));
+        }
     }
 
     @Test

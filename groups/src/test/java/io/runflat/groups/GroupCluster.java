@@ -32,6 +32,7 @@ import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.Impairment;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
+import io.runflat.metadata.TopicCreation;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.SecurityImage;
@@ -77,6 +78,7 @@ public final class GroupCluster {
     Map<String, String> defaultBrokerSettings = Map.of();
 
     private final SortedMap<String, TopicId> topicIds = new TreeMap<>(Map.of("orders", ORDERS, "audit", AUDIT));
+    private final Map<String, TopicCreation> topicCreations = new TreeMap<>();
     private final List<GroupCoordinators> brokers = new ArrayList<>();
     private final Map<Integer, ClusterImage> frozenImages = new TreeMap<>();
     private final Set<Integer> fencedIds = new HashSet<>();
@@ -193,8 +195,13 @@ public final class GroupCluster {
         network.blockLink(getEndpoint(sourceId), getEndpoint(destinationId));
     }
 
-    /** Gives the topic a new ID. */
     public void recreateTopic(String name) {
+        createTopic(name, /* hasPredecessor= */ true);
+    }
+
+    /** Gives the topic a new ID, and the current leader epoch as its first. */
+    public void createTopic(String name, boolean hasPredecessor) {
+        topicCreations.put(name, new TopicCreation(log.getInfo().leaderEpoch(), hasPredecessor));
         topicIds.put(name, TopicId.generate(scheduler.createRandom()));
     }
 
@@ -353,7 +360,13 @@ public final class GroupCluster {
     private ClusterImage createImage() {
         SortedMap<String, TopicInfo> topicsByName = new TreeMap<>();
         topicIds.forEach((name, id) -> topicsByName.put(
-                name, new TopicInfo(id, name, TopicConfig.DEFAULT, Collections.nCopies(2, log.getInfo()))));
+                name,
+                new TopicInfo(
+                        id,
+                        name,
+                        TopicConfig.DEFAULT,
+                        Collections.nCopies(2, log.getInfo()),
+                        topicCreations.get(name))));
         if (offsetsTopicExists) {
             topicsByName.put(TopicInfo.OFFSETS_TOPIC_NAME, createOffsetsTopic());
         }

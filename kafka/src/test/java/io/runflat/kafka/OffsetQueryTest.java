@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.DirectoryId;
 import io.runflat.kafka.network.ClientMemory;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicCreation;
 import io.runflat.metadata.TopicInfo;
 import java.util.List;
 import java.util.Map;
@@ -231,6 +232,16 @@ class OffsetQueryTest {
         partition.advanceLogStartOffset(2, 0, _ -> {});
 
         assertThat(List.of(2, 4)).map(epoch -> describeEpochEnd(epoch, 4)).containsExactly("2:2", "4:2");
+    }
+
+    @Test
+    void predecessorEpochEndsAtTheLogStartInTheFirstEpochOfTheSuccessor() {
+        broker.setCreation(topic, new TopicCreation(2, /* hasPredecessor= */ true));
+        partition.addBatch(createBatch("none", 1, 1, 2, 3));
+        partition.epochStartOffsets.putAll(Map.of(2, 0L, 5, 2L));
+        partition.advanceLogStartOffset(1, 0, _ -> {});
+
+        assertThat(List.of(0, 2)).map(epoch -> describeEpochEnd(epoch, 4)).containsExactly("2:1", "2:2");
     }
 
     @Test

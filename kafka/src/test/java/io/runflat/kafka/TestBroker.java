@@ -24,6 +24,7 @@ import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
+import io.runflat.metadata.TopicCreation;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.SecurityImage;
@@ -166,6 +167,12 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
             partitions.put(id, new FakePartition(id, getShard(id)));
         }
         return topic;
+    }
+
+    void setCreation(TopicInfo topic, TopicCreation creation) {
+        TopicInfo changed = new TopicInfo(topic.id(), topic.name(), topic.config(), topic.partitions(), creation);
+        topics.put(topic.id(), changed);
+        topicsByName.put(topic.name(), changed);
     }
 
     void deleteTopic(TopicInfo topic) {

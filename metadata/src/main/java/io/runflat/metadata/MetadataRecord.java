@@ -39,9 +39,17 @@ public sealed interface MetadataRecord {
         }
     }
 
-    /** Adds a topic without partitions, or replaces its configuration. */
+    /**
+     * Adds a topic without partitions, or replaces its configuration.
+     *
+     * @param creation null if the topic was created below cluster version 3
+     */
     @WireTag(3)
-    record Topic(TopicId id, String name, TopicConfig config) implements MetadataRecord {}
+    record Topic(
+            TopicId id,
+            String name,
+            TopicConfig config,
+            @Nullable TopicCreation creation) implements MetadataRecord {}
 
     /** Replaces a partition, or adds the one with the next index. */
     @WireTag(4)
@@ -80,6 +88,10 @@ public sealed interface MetadataRecord {
     /** Raises the {@link ClusterVersion}. A cluster without this record has the initial one. */
     @WireTag(12)
     record ClusterVersionChange(int clusterVersion) implements MetadataRecord {}
+
+    /** Records a name until a topic reuses it, or newer names evict it. Since cluster version 3. */
+    @WireTag(13)
+    record DeletedTopicName(String name) implements MetadataRecord {}
 
     @WireTag(20)
     record AclAddition(Acl acl) implements MetadataRecord {}

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -23,10 +24,14 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataState {
     public static final long NO_FORMATION_ID = 0;
 
+    /** Covers the largest CreateTopics request, and takes at most 4 MB of heap. */
+    static final int MAX_DELETED_TOPIC_NAME_COUNT = 10_000;
+
     private final SortedMap<Integer, MetadataRecord.Broker> brokers = new TreeMap<>();
     private final SortedMap<TopicId, TopicState> topics = new TreeMap<>();
     private final Map<String, TopicState> topicsByName = new HashMap<>();
     private final SortedMap<String, MetadataRecord.TopicTombstone> tombstones = new TreeMap<>();
+    private final SequencedSet<String> deletedTopicNames = new LinkedHashSet<>();
     private final SecurityState security = new SecurityState();
     private MetadataRecord.Formation formation = new MetadataRecord.Formation(NO_FORMATION_ID, "");
     private BrokerOverrides overrides = BrokerOverrides.EMPTY;
@@ -57,6 +62,7 @@ public final class MetadataState {
             case MetadataRecord.TopicRemoval removal -> removeTopic(removal.id());
             case MetadataRecord.TopicTombstone tombstone -> tombstones.put(tombstone.name(), tombstone);
             case MetadataRecord.TombstoneRemoval removal -> tombstones.remove(removal.name());
+            case MetadataRecord.DeletedTopicName deleted -> addDeletedTopicName(deleted.name());
             case MetadataRecord.InitialLeaderEpoch epoch -> initialLeaderEpoch = epoch.leaderEpoch();
             case MetadataRecord.NextProducerId next -> nextProducerId = next.producerId();
             case MetadataRecord.AclAddition addition -> security.addAcl(addition.acl());
@@ -72,8 +78,9 @@ public final class MetadataState {
     }
 
     private void putTopic(MetadataRecord.Topic record) {
-        TopicState topic =
-                topics.computeIfAbsent(record.id(), id -> new TopicState(id, record.name(), record.config()));
+        TopicState topic = topics.computeIfAbsent(
+                record.id(), id -> new TopicState(id, record.name(), record.config(), record.creation()));
+        deletedTopicNames.remove(record.name());
         topic.setConfig(record.config());
         topicsByName.put(topic.getName(), topic);
         topicsChangedSinceImage.add(topic.getId());
@@ -100,6 +107,13 @@ public final class MetadataState {
         }
     }
 
+    private void addDeletedTopicName(String name) {
+        deletedTopicNames.addLast(name);
+        if (deletedTopicNames.size() > MAX_DELETED_TOPIC_NAME_COUNT) {
+            deletedTopicNames.removeFirst();
+        }
+    }
+
     /** Returns the records from which {@link #create} rebuilds this state. */
     public List<MetadataRecord> createRecords() {
         List<MetadataRecord> records = new ArrayList<>(partitionCount + topics.size() + brokers.size() + 3);
@@ -113,8 +127,9 @@ public final class MetadataState {
         overrides.valuesByBroker().forEach((id, values) -> records.add(new MetadataRecord.BrokerConfig(id, values)));
         records.addAll(security.createRecords());
         records.addAll(tombstones.values());
+        deletedTopicNames.forEach(name -> records.add(new MetadataRecord.DeletedTopicName(name)));
         for (TopicState topic : topics.values()) {
-            records.add(new MetadataRecord.Topic(topic.getId(), topic.getName(), topic.getConfig()));
+            records.add(topic.createRecord(topic.getConfig()));
         }
         forEachPartition((id, partition) -> records.add(new MetadataRecord.Partition(id, partition)));
         return records;
@@ -229,6 +244,10 @@ public final class MetadataState {
 
     public Collection<MetadataRecord.TopicTombstone> getTombstones() {
         return Collections.unmodifiableCollection(tombstones.values());
+    }
+
+    public boolean hasDeletedTopicName(String name) {
+        return deletedTopicNames.contains(name);
     }
 
     public @Nullable TopicState findTopic(TopicId topicId) {

@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
 public final class TopicState {
     private final TopicId id;
     private final String name;
+    private final @Nullable TopicCreation creation;
     private final List<PartitionInfo> partitions = new ArrayList<>();
     private TopicConfig config;
     private @Nullable TopicInfo cachedInfo;
 
-    TopicState(TopicId id, String name, TopicConfig config) {
+    TopicState(TopicId id, String name, TopicConfig config, @Nullable TopicCreation creation) {
         this.id = id;
         this.name = name;
+        this.creation = creation;
         this.config = config;
     }
 
@@ -37,6 +39,11 @@ public final class TopicState {
         return Collections.unmodifiableList(partitions);
     }
 
+    /** Returns the record of this topic with {@code newConfig}. */
+    public MetadataRecord.Topic createRecord(TopicConfig newConfig) {
+        return new MetadataRecord.Topic(id, name, newConfig, creation);
+    }
+
     void setConfig(TopicConfig config) {
         this.config = config;
         cachedInfo = null;
@@ -53,7 +60,7 @@ public final class TopicState {
 
     TopicInfo getInfo() {
         if (cachedInfo == null) {
-            cachedInfo = new TopicInfo(id, name, config, List.copyOf(partitions));
+            cachedInfo = new TopicInfo(id, name, config, List.copyOf(partitions), creation);
         }
         return cachedInfo;
     }

@@ -80,8 +80,23 @@ class MetadataStateTest {
         assertThat(restored.credentials()).containsOnlyKeys(recreated);
     }
 
+    @Test
+    void recordsRestoreTheLatestDeletedTopicNamesThatAreUnused() {
+        for (int index = 0; index <= MetadataState.MAX_DELETED_TOPIC_NAME_COUNT; index++) {
+            state.applyRecord(new MetadataRecord.DeletedTopicName("topic-" + index));
+        }
+        addTopic(FIRST_ID, "topic-2");
+
+        MetadataState restored = MetadataState.create(state.createRecords());
+
+        assertThat(List.of("topic-0", "topic-1", "topic-2"))
+                .filteredOn(restored::hasDeletedTopicName)
+                .containsExactly("topic-1");
+        assertThat(restored.createRecords()).isEqualTo(state.createRecords());
+    }
+
     private void addTopic(TopicId topicId, String name) {
-        state.applyRecord(new MetadataRecord.Topic(topicId, name, TopicConfig.DEFAULT));
+        state.applyRecord(new MetadataRecord.Topic(topicId, name, TopicConfig.DEFAULT, new TopicCreation(4, true)));
         writePartition(topicId, 0, 0);
         writePartition(topicId, 1, 0);
     }

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.TopicId;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.metadata.TopicCreation;
 import io.runflat.replication.TestBroker.AppendResult;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NewReplicaTest {
     private final TestCluster cluster = new TestCluster();
@@ -26,15 +26,28 @@ class NewReplicaTest {
     }
 
     @Test
-    @ExpectedToFail(value = "new-topic-holds-first-batches", withExceptions = AssertionError.class)
     void topicWithoutAPredecessorHoldsNoFirstBatch() {
         cluster.topicName = "other";
+        cluster.topicCreation = new TopicCreation(7, /* hasPredecessor= */ false);
         assertThat(isFirstBatchHeld()).isFalse();
+    }
+
+    @Test
+    void secondLeaderOfATopicWithoutAPredecessorHoldsAFirstBatch() {
+        cluster.topicName = "other";
+        cluster.topicCreation = new TopicCreation(6, /* hasPredecessor= */ false);
+        assertThat(isFirstBatchHeld()).isTrue();
+    }
+
+    @Test
+    void topicOfAnEarlierClusterVersionHoldsAFirstBatch() {
+        assertThat(isFirstBatchHeld()).isTrue();
     }
 
     /** The deleted topic's leader forwards the batches of a client that addresses topics by name. */
     @Test
     void recreatedTopicHoldsAFirstBatch() {
+        cluster.topicCreation = new TopicCreation(7, /* hasPredecessor= */ true);
         assertThat(isFirstBatchHeld()).isTrue();
     }
 

@@ -19,6 +19,7 @@ import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicConfig;
+import io.runflat.metadata.TopicCreation;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.SecurityImage;
 import io.runflat.replication.TestBroker.AppendResult;
@@ -32,6 +33,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Four brokers and one partition on the first three. The test acts as the controller and publishes each image. */
 final class TestCluster implements ControllerChannel {
@@ -44,6 +46,10 @@ final class TestCluster implements ControllerChannel {
 
     ControllerError proposalResult = ControllerError.NONE;
     String topicName = "events";
+
+    @Nullable
+    TopicCreation topicCreation;
+
     TopicId topicId = PARTITION_ID.topicId();
     List<Integer> replicas = List.of(1, 2, 3);
     List<Integer> targetReplicas = List.of();
@@ -190,8 +196,8 @@ final class TestCluster implements ControllerChannel {
                 supersededReplicas != null
                         ? supersededReplicas
                         : replicas.stream().filter(id -> !isr.contains(id)).toList());
-        TopicInfo topic =
-                new TopicInfo(topicId, topicName, topicConfig, Collections.nCopies(partitionCount, partition));
+        TopicInfo topic = new TopicInfo(
+                topicId, topicName, topicConfig, Collections.nCopies(partitionCount, partition), topicCreation);
         return new ClusterImage(
                 1,
                 version,

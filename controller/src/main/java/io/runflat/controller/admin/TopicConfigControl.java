@@ -16,7 +16,6 @@ import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.controller.validation.RefusalException;
 import io.runflat.controller.validation.TopicValidation;
-import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicSetting;
@@ -155,7 +154,7 @@ public final class TopicConfigControl {
 
     /** Each partition derives its {@code minInsyncReplicas} from the new configuration. */
     private void writeConfig(TopicState topic, TopicConfig config) {
-        writer.writeRecord(new MetadataRecord.Topic(topic.getId(), topic.getName(), config));
+        writer.writeRecord(topic.createRecord(config));
         List<PartitionInfo> current = topic.getPartitions();
         for (int index = 0; index < current.size(); index++) {
             partitions.writeChange(new PartitionId(topic.getId(), index), new PartitionChange(current.get(index)));

@@ -19,10 +19,12 @@ import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.controller.validation.RefusalException;
 import io.runflat.controller.validation.TopicValidation;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
+import io.runflat.metadata.TopicCreation;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicState;
 import java.util.ArrayList;
@@ -109,7 +111,10 @@ public final class TopicControl {
         TopicId topicId = request.validateOnly() ? new TopicId(0, 0) : TopicId.generate(random);
         if (!request.validateOnly()) {
             LOG.info("Creating topic {} with ID {} and {} partitions", topic.name(), topicId, layout.partitionCount());
-            writer.writeRecord(new MetadataRecord.Topic(topicId, topic.name(), config));
+            TopicCreation creation = recordsPredecessors()
+                    ? new TopicCreation(state.getInitialLeaderEpoch(), state.hasDeletedTopicName(topic.name()))
+                    : null;
+            writer.writeRecord(new MetadataRecord.Topic(topicId, topic.name(), config, creation));
             addPartitions(state.getTopic(topicId), assignments, placer);
         }
         return new CreatedTopic(topicId, layout.partitionCount(), layout.replicationFactor(), config);
@@ -223,7 +228,14 @@ public final class TopicControl {
         LOG.info("Deleting topic {} with ID {}", topic.getName(), topicId);
         writer.writeRecord(new MetadataRecord.InitialLeaderEpoch(initialLeaderEpoch));
         writer.writeRecord(new MetadataRecord.TopicRemoval(topicId));
+        if (recordsPredecessors()) {
+            writer.writeRecord(new MetadataRecord.DeletedTopicName(topic.getName()));
+        }
         tombstones.addTombstone(topic);
         return topic.getName();
+    }
+
+    private boolean recordsPredecessors() {
+        return state.getClusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS;
     }
 }

@@ -237,7 +237,7 @@ class ReassignmentPlannerTest {
 
     private void createCluster(int brokerCount, int partitionCount) {
         IntStream.range(0, brokerCount).forEach(this::addBroker);
-        state.applyRecord(new MetadataRecord.Topic(TOPIC_ID, "events", TopicConfig.DEFAULT));
+        state.applyRecord(new MetadataRecord.Topic(TOPIC_ID, "events", TopicConfig.DEFAULT, null));
         List<List<Integer>> assignments = new ReplicaPlacer(state, WIDTH).placeReplicas(List.of(), partitionCount, 3);
         IntStream.range(0, partitionCount).forEach(index -> putPartition(index, assignments.get(index), List.of()));
     }

@@ -81,11 +81,26 @@ final class OffsetFetchApi implements ApiFamily {
                             Objects.requireNonNull(groups.get(groupId)),
                             context,
                             getErrorCode(result),
-                            result.offsets())));
+                            context.getClientSoftware().validatesCommittedOffsets()
+                                    ? result.offsets()
+                                    : resetPredecessorOffsets(result.offsets()))));
                     return new OffsetFetchResponse.Builder(responses)
                             .build(version)
                             .data();
                 });
+    }
+
+    /**
+     * Replaces each position in a deleted topic with offset 0 of its successor. A client that validates leader epochs needs the
+     * committed position instead: it then seeks to the log start, whereas offset 0 can be out of range.
+     */
+    private static Map<PartitionId, CommittedOffset> resetPredecessorOffsets(
+            Map<PartitionId, CommittedOffset> offsets) {
+        Map<PartitionId, CommittedOffset> result = new LinkedHashMap<>(offsets);
+        result.replaceAll((_, offset) -> Boolean.TRUE.equals(offset.isFromPredecessor())
+                ? new CommittedOffset(0, -1, offset.metadata())
+                : offset);
+        return result;
     }
 
     private static OffsetFetchRequestGroup convertToGroup(OffsetFetchRequestData request) {

@@ -9,9 +9,11 @@ import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.kafka.protocol.RequestTimeouts;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shards;
+import java.util.Objects;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
@@ -90,7 +92,12 @@ public final class LogRangeApis implements ApiFamily {
         call.completeWithResult(() -> {
             LogPosition end = findEpochEnd(leader, epoch, version);
             if (end != null) {
-                result.setLeaderEpoch(end.epoch()).setEndOffset(end.offset());
+                // A consumer seeks to the result and commits it, so it must not have the epoch of a deleted topic.
+                TopicInfo topic = leader.getTopic();
+                int endEpoch = topic.isPredecessorEpoch(end.epoch())
+                        ? Objects.requireNonNull(topic.creation()).leaderEpoch()
+                        : end.epoch();
+                result.setLeaderEpoch(endEpoch).setEndOffset(end.offset());
             }
         });
     }

@@ -65,6 +65,16 @@ public enum ClientSoftware {
         return this == JAVA || this == LIBRDKAFKA;
     }
 
+    /** Returns whether a commit has the leader epoch of the last consumed record. Sarama repeats the epoch that it has fetched. */
+    public boolean commitsConsumedLeaderEpoch() {
+        return this == JAVA || this == LIBRDKAFKA;
+    }
+
+    /** Returns whether the client checks a fetched offset's leader epoch for a truncation before it resumes there. */
+    public boolean validatesCommittedOffsets() {
+        return this == JAVA;
+    }
+
     private static ClientSoftware classifyName(String softwareName) {
         return switch (softwareName) {
             case "apache-kafka-java" -> JAVA;

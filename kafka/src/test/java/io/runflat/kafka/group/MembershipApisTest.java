@@ -25,6 +25,12 @@ import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -33,6 +39,7 @@ import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -153,6 +160,51 @@ class MembershipApisTest {
                 .hasSize(1);
         assertThat(listGroups(new ListGroupsRequestData().setTypesFilter(List.of("Consumer")), 5))
                 .isEmpty();
+    }
+
+    /** The member commits offset 42, and the new topic's leader epochs start at 8. A Java consumer detects the truncation itself. */
+    @ParameterizedTest
+    @CsvSource({
+        "JAVA, 7, true, 0:-1",
+        "LIBRDKAFKA, 0, true, 0:-1",
+        "JAVA, 8, true, 42:8",
+        "JAVA, -1, true, 42:-1",
+        "JAVA, 0, false, 42:0",
+        "OTHER, 0, true, 42:0"
+    })
+    void membersPositionInADeletedTopicIsServedOnlyToClientsThatValidateIt(
+            ClientSoftware software, int leaderEpoch, boolean hasPredecessor, String expectedPosition) {
+        client.software = software;
+        cluster.raiseLeaderEpochTo(8);
+        String memberId = joinGroup(createJoin(), 3).memberId();
+        syncGroup(memberId, 3);
+        cluster.createTopic("orders", hasPredecessor);
+        var partition =
+                new OffsetCommitRequestPartition().setCommittedOffset(42).setCommittedLeaderEpoch(leaderEpoch);
+        var request = new OffsetCommitRequestData()
+                .setGroupId(GROUP_ID)
+                .setMemberId(memberId)
+                .setGenerationIdOrMemberEpoch(1)
+                .setTopics(
+                        List.of(new OffsetCommitRequestTopic().setName("orders").setPartitions(List.of(partition))));
+
+        client.sendRequest(request, 9, OffsetCommitResponseData.class);
+
+        assertThat(fetchPosition(ClientSoftware.JAVA)).isEqualTo("42:" + leaderEpoch);
+        assertThat(fetchPosition(ClientSoftware.LIBRDKAFKA)).isEqualTo(expectedPosition);
+        assertThat(fetchPosition(ClientSoftware.OTHER)).isEqualTo(expectedPosition);
+    }
+
+    /** Returns the group's only offset and its leader epoch. */
+    private String fetchPosition(ClientSoftware software) {
+        client.software = software;
+        var request = new OffsetFetchRequestData().setGroupId(GROUP_ID).setTopics(null);
+        var partition = client.sendRequest(request, 7, OffsetFetchResponseData.class)
+                .topics()
+                .getFirst()
+                .partitions()
+                .getFirst();
+        return partition.committedOffset() + ":" + partition.committedLeaderEpoch();
     }
 
     @Test

@@ -161,7 +161,7 @@ class OffsetApisTest {
         });
     }
 
-    /** The commit has leader epoch 7 of the deleted topic. The successor's epochs start above it. */
+    /** A client that is not a member commits leader epoch 7 of the deleted topic. The successor's epochs start above it. */
     @Test
     @ExpectedToFail(value = "old-position-committed-to-recreated-topic", withExceptions = AssertionError.class)
     void positionInADeletedTopicIsNotCommittedToItsSuccessor() {

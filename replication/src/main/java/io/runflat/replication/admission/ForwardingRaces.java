@@ -1,5 +1,7 @@
 package io.runflat.replication.admission;
 
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicCreation;
 import io.runflat.replication.RefusalHistory;
 import io.runflat.replication.state.ReplicaState;
 import java.util.ArrayDeque;
@@ -57,7 +59,7 @@ final class ForwardingRaces {
      */
     boolean mayHaveBatchesInTransit(IncomingBatch batch, long epochStartMs) {
         long nowMs = replica.getShard().getTimeMs();
-        boolean mayHaveChangedLeader = replica.getInfo().leaderEpoch() > 0 && nowMs < epochStartMs + STALE_METADATA_MS;
+        boolean mayHaveChangedLeader = mayHaveFormerLeader() && nowMs < epochStartMs + STALE_METADATA_MS;
         if (mayHaveChangedLeader && batch.origin != null) {
             long firstArrivalMs =
                     replica.getUnsequencedProducers().getFirstArrivalTimeMs(batch.origin.client(), batch.arrivalTimeMs);
@@ -66,5 +68,16 @@ final class ForwardingRaces {
             }
         }
         return nowMs < lastActivityMs + RefusalHistory.TRANSIT_TIME_MS;
+    }
+
+    /** The leader of a deleted topic of the same name counts, because it forwards batches that are addressed by name. */
+    private boolean mayHaveFormerLeader() {
+        PartitionInfo info = replica.getInfo();
+        TopicCreation creation = replica.getTopic().creation();
+        if (creation == null || creation.hasPredecessor()) {
+            return info.leaderEpoch() > 0;
+        }
+        // A partition that was added later can start at a higher leader epoch.
+        return info.leaderEpoch() > creation.leaderEpoch() && info.partitionEpoch() > 0;
     }
 }

@@ -1,0 +1,9 @@
+package io.runflat.metadata;
+
+/**
+ * The state of the cluster when a topic was created. Since cluster version 3.
+ *
+ * @param leaderEpoch the first leader epoch of the topic's original partitions, which is above those of all deleted topics
+ * @param hasPredecessor whether a {@link MetadataRecord.DeletedTopicName} had the topic's name
+ */
+public record TopicCreation(int leaderEpoch, boolean hasPredecessor) {}
