@@ -11,6 +11,9 @@ The previous generation's commits precede it. Such a commit is also no longer he
 
 **Test.** `CommitOrderTest.storesTheOnlyCommitOfANewOwnerThatExitsWithoutWaiting` fails without the fix.
 
-**Still open.** A consumer with a manual assignment, or one that joins on another connection, sends no such proof: `storesTheOnlyCommitOfAManuallyAssignedConsumerThatExitsWithoutWaiting`.
+**Second fix.** A member that joins on another connection sends no such SyncGroup. The stored membership now has the start time of its generation, which is a lower bound for that generation's commits.
+It costs up to 8 bytes per membership entry. `storesTheOnlyCommitOfANewOwnerThatJoinedOnAnotherConnection` fails without it.
+
+**Still open.** A consumer with a manual assignment, or a restarted static member that keeps its generation and joins on another connection, sends no such proof: `storesTheOnlyCommitOfAManuallyAssignedConsumerThatExitsWithoutWaiting`.
 For the former, the broker's input equals that of a late commit pipelined behind a delayed OffsetFetch, which must not overwrite an acknowledged one.
-For the latter, the coordinator could use the start time of the commit's generation. That was not tried.
+Counting the gap after the OffsetFetch response as proof was rejected: a tester has already shown an overwrite behind [such a gap](bug-late-request-behind-delayed-heartbeat.md).

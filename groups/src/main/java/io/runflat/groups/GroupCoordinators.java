@@ -136,7 +136,12 @@ public final class GroupCoordinators {
     /** Completes once the accepted offsets are committed, which they are atomically. */
     public void commitOffsets(CommitRequest request, CommitOrigin origin, Consumer<ItemErrors<PartitionId>> callback) {
         submitWrite(
-                new Write(WriteKind.COMMIT, request.groupId(), request.offsets().keySet(), origin),
+                new Write(
+                        WriteKind.COMMIT,
+                        request.groupId(),
+                        request.generation(),
+                        request.offsets().keySet(),
+                        origin),
                 (leader, answer) -> leader.offsets().commitOffsets(request, answer),
                 ItemErrors::createUniform,
                 callback);
@@ -160,7 +165,7 @@ public final class GroupCoordinators {
             return;
         }
         submitWrite(
-                new Write(WriteKind.OFFSET_DELETION, groupId, partitions, origin),
+                new Write(WriteKind.OFFSET_DELETION, groupId, /* generation= */ -1, partitions, origin),
                 (leader, answer) -> leader.offsets().deleteOffsets(groupId, partitions, answer),
                 ItemErrors::createUniform,
                 callback);
@@ -177,7 +182,7 @@ public final class GroupCoordinators {
     /** Deletes an empty group with its offsets. */
     public void deleteGroup(String groupId, CommitOrigin origin, Consumer<GroupError> callback) {
         submitWrite(
-                new Write(WriteKind.GROUP_DELETION, groupId, List.of(), origin),
+                new Write(WriteKind.GROUP_DELETION, groupId, /* generation= */ -1, List.of(), origin),
                 (leader, answer) -> leader.groups().deleteGroup(groupId, answer),
                 Function.identity(),
                 callback);

@@ -32,8 +32,13 @@ final class LateCommitFilter {
         GROUP_DELETION
     }
 
-    /** {@code partitionIds} is empty for {@link WriteKind#GROUP_DELETION}. */
-    record Write(WriteKind kind, String groupId, Collection<PartitionId> partitionIds, CommitOrigin origin) {}
+    /** {@code partitionIds} is empty for {@link WriteKind#GROUP_DELETION}. {@code generation} is negative unless a member commits. */
+    record Write(
+            WriteKind kind,
+            String groupId,
+            int generation,
+            Collection<PartitionId> partitionIds,
+            CommitOrigin origin) {}
 
     private record QueuedWrite(Write write, Runnable onAdmitted, Runnable onDropped) {}
 
@@ -92,8 +97,7 @@ final class LateCommitFilter {
             boolean connected = request.isConnected().getAsBoolean();
             // A client that has closed may have received none of the responses that shortened the silence.
             long earliestSendMs = Math.max(
-                    connected ? getSilenceStartMs(request) : connection.getSilenceStartMs(),
-                    toClusterTimeMs(write.origin().minSendTimeNanos()));
+                    connected ? getSilenceStartMs(request) : connection.getSilenceStartMs(), getMinSendTimeMs(write));
             boolean conflicting = hasConflict(write, earliestSendMs);
             long delayNanos = request.getCloseDeadlineNanos() - loop.getClock().getMonotonicNanos();
             // A consumer may exit without waiting for its last commit. An admin client waits for its deletion.
@@ -136,6 +140,20 @@ final class LateCommitFilter {
     private boolean isOvertaken(Write write) {
         long concurrencyEndMs = toClusterTimeMs(write.origin().request().getConcurrencyEndNanos());
         return clock.estimateWriteTimeMs() > concurrencyEndMs && hasConflict(write, concurrencyEndMs);
+    }
+
+    /** A member cannot commit in a generation before its start, on whichever connection it has joined. */
+    private long getMinSendTimeMs(Write write) {
+        long minSendTimeMs = toClusterTimeMs(write.origin().minSendTimeNanos());
+        StoredGroup stored = replayer.getStore().findGroup(write.groupId());
+        if (stored == null || stored.getMembership().generation() != write.generation()) {
+            return minSendTimeMs;
+        }
+        Long generationStartMs = stored.getMembership().generationStartMs();
+        // The start is in the future if the cluster time has been corrected backward.
+        return generationStartMs == null || generationStartMs > clock.estimateWriteTimeMs()
+                ? minSendTimeMs
+                : Math.max(minSendTimeMs, generationStartMs);
     }
 
     private long getSilenceStartMs(RequestOrigin request) {

@@ -86,6 +86,35 @@ class CommitOrderTest {
         assertStoredOffset(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storesTheOnlyCommitOfANewOwnerThatJoinedOnAnotherConnection(boolean reelectsCoordinator) {
+        predecessor.commitOffset(1);
+        joinOnAnotherConnection();
+        if (reelectsCoordinator) {
+            cluster.moveCoordinator(1);
+            cluster.moveCoordinator(0);
+        }
+        cluster.runForMs(2_000);
+
+        consumer.sendCommit(2);
+        consumer.closeConnection();
+
+        assertStoredOffset(2);
+    }
+
+    @Test
+    void dropsACommitOfAClosedConnectionAfterAnotherCommitOfItsGeneration() {
+        TestConsumer member = joinOnAnotherConnection();
+        cluster.runForMs(2_000);
+        member.commitOffset(3);
+
+        consumer.sendCommit(2);
+        consumer.closeConnection();
+
+        assertStoredOffset(3);
+    }
+
     @Test
     @ExpectedToFail(value = "commit-after-takeover-is-dropped", withExceptions = AssertionError.class)
     void storesTheOnlyCommitOfAManuallyAssignedConsumerThatExitsWithoutWaiting() {
@@ -108,6 +137,15 @@ class CommitOrderTest {
         predecessor.generation = consumer.generation;
         predecessor.commitOffset(1);
         consumer.sendCommit(2);
+    }
+
+    /** Returns the connection on which {@code consumer} has joined. */
+    private TestConsumer joinOnAnotherConnection() {
+        TestConsumer member = new TestConsumer();
+        member.joinGroup();
+        consumer.memberId = member.memberId;
+        consumer.generation = member.generation;
+        return member;
     }
 
     private void assertStoredOffset(long expectedOffset) {

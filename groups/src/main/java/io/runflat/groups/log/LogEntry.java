@@ -6,6 +6,7 @@ import io.runflat.groups.model.CommittedOffset;
 import io.runflat.groups.model.MemberIdentity;
 import io.runflat.groups.model.MemberProfile;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The value of one record in the offsets topic. These types and those of their components are the stored format. */
 public sealed interface LogEntry {
@@ -36,6 +37,7 @@ public sealed interface LogEntry {
      * A completed generation, either stable or without members.
      *
      * @param timestampMs no earlier than the last time at which the group became empty or gave up a topic
+     * @param generationStartMs the cluster time before which no member knew {@code generation}; null if unknown
      */
     @WireTag(1)
     record Membership(
@@ -45,7 +47,8 @@ public sealed interface LogEntry {
             String protocolName,
             String leaderId,
             List<StoredMember> members,
-            long timestampMs)
+            long timestampMs,
+            @Nullable Long generationStartMs)
             implements GroupChange {}
 
     /** Gives the stored member with {@code instanceId}, if there is one, a new member ID. */

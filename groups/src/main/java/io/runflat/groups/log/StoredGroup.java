@@ -33,7 +33,7 @@ public final class StoredGroup {
 
     /** The membership of a group that no member has joined. */
     public static Membership createInitialMembership(String groupId) {
-        return new Membership(groupId, 0, "", "", "", List.of(), 0);
+        return new Membership(groupId, 0, "", "", "", List.of(), 0, null);
     }
 
     public String getId() {
@@ -109,7 +109,8 @@ public final class StoredGroup {
                 membership.protocolName(),
                 leaderId,
                 members,
-                membership.timestampMs()));
+                membership.timestampMs(),
+                membership.generationStartMs()));
     }
 
     void commitOffsets(OffsetCommit commit) {

@@ -21,6 +21,13 @@ class EntryBatchesTest {
                     + "0270026d022a0a026d0102691802630268080a02080270020602071e040c02670269026e062002670218"
                     + "080402040608101202641416081002670208040204060a140267020c0804020406200c04026700";
 
+    /** Adds one null component each to the membership and the offset, which earlier releases skip. */
+    private static final String VERSION_3_BATCH =
+            "00000000000000000000009bffffffff02e43e1016000000000000000000000000001100000000000000"
+                    + "11ffffffffffffffffffffffffffff00000001d0010000000201c00104ba01181a010c024402671c0274"
+                    + "0270026d022a0a026d0102691802630268080a02080270020602071e00040c02670269026e0622026702"
+                    + "1a08040204060a10120264001416081002670208040204060a140267020c0804020406200c04026700";
+
     @Test
     void preservesFormatOfEveryChange() {
         PartitionId partitionId = new PartitionId(new TopicId(1, 2), 3);
@@ -32,16 +39,18 @@ class EntryBatchesTest {
                 13,
                 true,
                 List.of(
-                        new LogEntry.Membership("g", 14, "t", "p", "m", List.of(member), 15),
+                        new LogEntry.Membership("g", 14, "t", "p", "m", List.of(member), 15, null),
                         new LogEntry.StaticMemberBinding("g", "i", "n"),
                         new LogEntry.OffsetCommit("g", List.of(offset)),
                         new LogEntry.OffsetDeletion("g", List.of(partitionId)),
                         new LogEntry.Expiration("g", List.of(new LogEntry.ExpiredOffset(partitionId, 16))),
                         new LogEntry.GroupDeletion("g")));
 
-        assertThat(ByteBufUtil.hexDump(EntryBatches.encodeBatch(entry, 17))).isEqualTo(VERSION_1_BATCH);
-        assertThat(EntryBatches.decodeBatch(Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(VERSION_1_BATCH)), 0))
-                .usingRecursiveComparison()
-                .isEqualTo(entry);
+        assertThat(ByteBufUtil.hexDump(EntryBatches.encodeBatch(entry, 17))).isEqualTo(VERSION_3_BATCH);
+        for (String batch : List.of(VERSION_1_BATCH, VERSION_3_BATCH)) {
+            assertThat(EntryBatches.decodeBatch(Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(batch)), 0))
+                    .usingRecursiveComparison()
+                    .isEqualTo(entry);
+        }
     }
 }
