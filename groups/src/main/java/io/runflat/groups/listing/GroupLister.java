@@ -36,7 +36,14 @@ public final class GroupLister {
 
     /** Starts to answer the queries of other brokers. */
     public void registerService() {
-        transport.registerService(ListingQuery.SERVICE_NAME, context.loop(), service::acceptConnection);
+        transport.registerService(
+                ListingQuery.SERVICE_NAME,
+                context.loop(),
+                connection -> new ListingConnection(
+                        connection,
+                        context.shards(),
+                        service,
+                        new ListingClient(context.brokerId(), transport, context.loop(), service)));
     }
 
     /** {@code callback} runs on the first shard's event loop, and never inline. */

@@ -26,12 +26,15 @@ import java.util.function.Consumer;
 final class ListingBatch {
     private static final long RETRY_INTERVAL_MS = 20;
 
-    /** The number of retries before {@link #maySkipCoordinator} applies. */
+    /** The number of retries after which an unreachable coordinator is skipped, or queried via its replicas. */
     private static final long SKIP_RETRY_COUNT = 1_000 / RETRY_INTERVAL_MS;
 
     record Context(int brokerId, Shards shards, EventLoop loop, ListingClient client, long timeoutMs) {}
 
     record PendingListing(ListingCoverage coverage, Consumer<GroupListing> callback) {}
+
+    /** {@code receiverId} is the coordinator, or a replica that relays the query. */
+    private record QueryRoute(PartitionId partitionId, int receiverId) {}
 
     private final Context context;
     private final List<PendingListing> listings;
@@ -42,7 +45,7 @@ final class ListingBatch {
     /** The partitions without a successful response, each with the error to report at the timeout. */
     private final NavigableMap<PartitionId, GroupError> pendingErrors = new TreeMap<>();
 
-    private final Map<PartitionId, BrokerInfo> queriedBrokers = new HashMap<>();
+    private final Map<QueryRoute, BrokerInfo> queriedBrokers = new HashMap<>();
     private final Map<Integer, List<GroupListing.Entry>> groupsByIndex = new HashMap<>();
 
     /** Counts retries instead of time, so that a pause of this process does not fail the batch. */
@@ -101,8 +104,25 @@ final class ListingBatch {
             completePartition(partitionId, List.of());
         } else if (isImageConfirmed && maySkipCoordinator(image, partitionId, leader)) {
             completePartition(partitionId, List.of());
-        } else if (!leader.equals(queriedBrokers.put(partitionId, leader))) {
-            sendQuery(partitionId, leader);
+        } else {
+            sendQuery(partitionId, leader, leader);
+            if (leader.id() != context.brokerId() && isCoordinatorUnreachable(partitionId)) {
+                queryViaReplicas(image, partitionId, leader);
+            }
+        }
+    }
+
+    private boolean isCoordinatorUnreachable(PartitionId partitionId) {
+        return retryCount > SKIP_RETRY_COUNT && pendingErrors.get(partitionId) == GroupError.COORDINATOR_NOT_AVAILABLE;
+    }
+
+    private void queryViaReplicas(ClusterImage image, PartitionId partitionId, BrokerInfo leader) {
+        for (int replicaId :
+                Objects.requireNonNull(image.findPartition(partitionId)).replicas()) {
+            BrokerInfo replica = image.brokers().get(replicaId);
+            if (replica != null && !replica.fenced() && replicaId != context.brokerId() && replicaId != leader.id()) {
+                sendQuery(partitionId, leader, replica);
+            }
         }
     }
 
@@ -116,22 +136,27 @@ final class ListingBatch {
         boolean isDemoted = localBroker != null && localBroker.impairment() != null;
         boolean isCandidate =
                 partition.replicas().contains(context.brokerId()) && (!isDemoted || leader.impairment() != null);
-        return retryCount > SKIP_RETRY_COUNT
-                && pendingErrors.get(partitionId) == GroupError.COORDINATOR_NOT_AVAILABLE
+        return isCoordinatorUnreachable(partitionId)
                 && !isCandidate
                 && listings.stream()
                         .allMatch(listing -> listing.coverage().isCoordinatorUnchanged(partitionId.index(), partition));
     }
 
-    private void sendQuery(PartitionId partitionId, BrokerInfo leader) {
+    /** Does nothing while a query for {@code leader} is in flight on the same route. */
+    private void sendQuery(PartitionId partitionId, BrokerInfo leader, BrokerInfo receiver) {
+        QueryRoute route = new QueryRoute(partitionId, receiver.id());
+        if (leader.equals(queriedBrokers.put(route, leader))) {
+            return;
+        }
         int index = partitionId.index();
         long queryNanos = context.loop().getClock().getMonotonicNanos();
         ListingQuery query = new ListingQuery(
                 context.client().allocateQueryId(),
                 partitionId,
                 listings.stream().anyMatch(listing -> listing.coverage().mayRequireGroups(index, leader.id())),
-                queryNanos - startNanos);
-        context.client().sendQuery(leader, query, response -> {
+                queryNanos - startNanos,
+                receiver.id() == leader.id() ? null : leader.id());
+        context.client().sendQuery(receiver, query, response -> {
             if (!pendingErrors.containsKey(partitionId)) {
                 return;
             }
@@ -141,7 +166,8 @@ final class ListingBatch {
                 completePartition(partitionId, response.listing().groups());
             } else if (error == GroupError.MESSAGE_TOO_LARGE) {
                 failBatch(error);
-            } else if (queriedBrokers.remove(partitionId, leader)) {
+            } else if (queriedBrokers.remove(route, leader) && query.relayTargetId() == null) {
+                // A relayed error does not make the coordinator reachable.
                 pendingErrors.put(partitionId, error);
             }
         });

@@ -56,6 +56,10 @@ final class ListingClient {
                 .forEach(PeerConnection::close);
     }
 
+    void close() {
+        List.copyOf(connectionsByBroker.values()).forEach(PeerConnection::close);
+    }
+
     private final class PeerConnection implements ConnectionListener {
         private final int peerId;
         private final long brokerEpoch;

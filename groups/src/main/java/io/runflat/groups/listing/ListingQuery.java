@@ -6,14 +6,21 @@ import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupListing;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a broker to confirm that it coordinates an offsets partition. Since cluster version 3.
  *
  * @param requiresGroups if false, the response has groups only if it has {@code omittedClients}
  * @param maxOmissionAgeNanos the age of the oldest request that counts for {@code omittedClients}
+ * @param relayTargetId the broker to which the receiver relays the query, or null if the receiver answers it
  */
-record ListingQuery(long queryId, PartitionId partitionId, boolean requiresGroups, long maxOmissionAgeNanos) {
+record ListingQuery(
+        long queryId,
+        PartitionId partitionId,
+        boolean requiresGroups,
+        long maxOmissionAgeNanos,
+        @Nullable Integer relayTargetId) {
     static final String SERVICE_NAME = "group-listings";
     static final MessageCodec<ListingQuery> CODEC = MessageCodec.create(ListingQuery.class);
 

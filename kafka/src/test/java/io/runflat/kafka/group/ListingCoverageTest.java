@@ -222,6 +222,7 @@ class ListingCoverageTest {
     @Test
     void failsWithARetriableErrorWhileTheCoordinatorIsUnreachable() {
         cluster.blockLink(1, 0);
+        cluster.blockLink(2, 0);
 
         assertThat(getListingError(1)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
     }
@@ -239,7 +240,6 @@ class ListingCoverageTest {
 
     /** The controller demotes at most a third of the brokers, so broker 1 is not demoted. */
     @Test
-    @ExpectedToFail(value = "failed-link-of-undemoted-replica-blocks-listings", withExceptions = AssertionError.class)
     void completesAListingWhileAReplicaThatIsNotDemotedCannotReachTheCoordinator() {
         software = ClientSoftware.JAVA;
         cluster.demoteBroker(2);
@@ -247,6 +247,17 @@ class ListingCoverageTest {
         cluster.runForMs(60_000);
 
         assertThat(listGroups(0, 1, 2)).containsOnly(GROUP_ID);
+    }
+
+    @Test
+    void relayedQuerySuppliesTheGroupsOnceTheCoordinatorHasLoaded() {
+        software = ClientSoftware.JAVA;
+        cluster.blockLink(1, 0);
+        cluster.suspendCoordinator(0);
+        cluster.getScheduler().scheduleMs(2_000, cluster::resumeCommits);
+
+        assertThat(listGroups(1)).containsExactly(GROUP_ID);
+        assertThat(listGroups(1)).containsExactly(GROUP_ID);
     }
 
     /** A failed link between brokers that share no partition demotes neither. */
@@ -261,6 +272,7 @@ class ListingCoverageTest {
     @Test
     void failsOnADemotedBrokerWhoseImageIsNotConfirmed() {
         cluster.blockLink(1, 0);
+        cluster.blockLink(1, 2);
         cluster.demoteBroker(1);
         cluster.stopLeaseRenewal(1);
 
