@@ -10,4 +10,6 @@ Storing the size was rejected: segments of format version 2 and copies in compre
 **Tests.** `RetentionTest.gapBatchesDoNotCountForRetentionBytes` fails without the fix, and `liveBatchesJustBelowRetentionBytesAreKept` is its control. `gapBatchesDoNotCountForRetentionBytesAfterARestart` covers the read.
 The simulator's `RetentionChecker` required the deletions that gap batches caused. It now reads the compacted ranges and subtracts their gap batches.
 
+On three real brokers, the tester's script now keeps all 2,200 keys. It was run once.
+
 **Cost.** After a restart or a copy, a leader with `retention.bytes` reads its compacted segments once under the background budget, unless a pass rewrites them first. A log of tiny batches can take almost twice the limit on disk.

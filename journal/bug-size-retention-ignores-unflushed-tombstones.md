@@ -11,6 +11,8 @@ and [those within the minimum lag](bug-size-retention-ignores-replayed-tombstone
 **Fix.** The required offset is always the log end at the election, and the exceptions are gone. While no pass can reach it, a `BacklogMeasurement` reads all keys up to the log end, from segments and from memory,
 and reports what exceeds the limit after them. It writes nothing, so a full directory still deletes. Its windows alternate with the passes that rewrite.
 
+**Failed attempt.** The first version aborted a window whenever `retention.ms` had deleted one of its ranges, so a slow window never ended. It now stops at the log start. `deletionsByTimeDoNotAbortTheMeasurementOfANewLeader` fails without that.
+
 **Tests.** In `RetentionTest`, `unflushedTombstonesCountForRetentionBytesWhileWritesFail` and `uncommittedTombstonesCountForRetentionBytesWhileFollowersAreFull` fail without the fix.
 `unflushedRecordsDoNotSuspendSizeRetentionWhileWritesFail` and `batchThatFullFollowersCannotStoreDoesNotSuspendSizeRetention` check that retention continues.
 

@@ -482,6 +482,30 @@ class RetentionTest {
     }
 
     @Test
+    void deletionsByTimeDoNotAbortTheMeasurementOfANewLeader() {
+        writeWithoutCompaction(IntStream.of(-1));
+        for (int round = 0; round < 40; round++) {
+            cluster.commitValues(IntStream.range(20 * round, 20 * round + 20)
+                    .mapToLong(key -> encodeRecord(key, 0))
+                    .toArray());
+            cluster.scheduler.runForMs(2_000);
+        }
+        configureTopic(Map.of(
+                "cleanup.policy", "compact,delete",
+                "segment.bytes", "4096",
+                "min.compaction.lag.ms", "200000",
+                "retention.ms", "80000",
+                "retention.bytes", "20000"));
+        second.compactionLoop.setLatencyNanos(300_000_000L, 300_000_000L);
+        cluster.electLeader(2, List.of(1, 2, 3));
+        renewLeases();
+        cluster.scheduler.runForMs(40_000);
+
+        // retention.ms has expired the first 400 offsets.
+        assertThat(second.getLog().getStartOffset()).isBetween(680L, 701L);
+    }
+
+    @Test
     void replayedRecordsDoNotDelaySizeRetention() {
         electSecondWithReplayedRecord();
 

@@ -60,9 +60,8 @@ final class BacklogMeasurement {
     /** {@code callback} receives an offset after which compaction would leave {@code limitBytes}, or 0. */
     void measureWindow(
             List<HeldRange> ranges, KeyWindow keys, ChunkProcessor processor, long limitBytes, LongConsumer callback) {
-        // The size of the oldest range decides no deletion.
-        long minOffset = Math.max(log.getStartOffset() + 1, findContiguousStartOffset(ranges));
-        unmeasuredRanges.removeIf(range -> range.startOffset() < minOffset);
+        long minOffset = findContiguousStartOffset(ranges);
+        unmeasuredRanges.removeIf(range -> range.startOffset() < minOffset || isAtLogStart(range));
         OptionalLong result = findResult(limitBytes);
         if (result.isPresent()) {
             // The leader may have discarded the previous report.
@@ -70,6 +69,11 @@ final class BacklogMeasurement {
         } else {
             new Window(keys, processor, limitBytes, callback).addKeys(unmeasuredRanges.getFirst());
         }
+    }
+
+    /** The size of the oldest range decides no deletion. The log start may also advance during a window. */
+    private boolean isAtLogStart(OffsetRange range) {
+        return range.startOffset() <= log.getStartOffset();
     }
 
     private long findContiguousStartOffset(List<HeldRange> ranges) {
@@ -111,7 +115,9 @@ final class BacklogMeasurement {
                     unmeasuredRanges.add(rangeCount, new OffsetRange(range.startOffset(), next.startOffset()));
                 }
                 rangeCount++;
-                if (result.isFull() || rangeCount == unmeasuredRanges.size()) {
+                if (result.isFull()
+                        || rangeCount == unmeasuredRanges.size()
+                        || isAtLogStart(unmeasuredRanges.get(rangeCount))) {
                     updateOffsets(startOffset);
                 } else {
                     addKeys(unmeasuredRanges.get(rangeCount));
@@ -121,7 +127,9 @@ final class BacklogMeasurement {
 
         private void updateOffsets(long offset) {
             processor.processChunk(
-                    new OffsetRange(offset, endOffset), (batches, _) -> keys.updateOffsets(batches), (chunk, _) -> {
+                    new OffsetRange(Math.clamp(log.getStartOffset(), offset, endOffset - 1), endOffset),
+                    (batches, _) -> keys.updateOffsets(batches),
+                    (chunk, _) -> {
                         if (chunk.endOffset() < endOffset) {
                             updateOffsets(chunk.endOffset());
                         } else {
@@ -143,7 +151,7 @@ final class BacklogMeasurement {
                 rangeCount--;
                 if (measuredBytes >= limitBytes) {
                     callback.accept(measuredStartOffset);
-                } else if (rangeCount == 0) {
+                } else if (rangeCount == 0 || isAtLogStart(unmeasuredRanges.getFirst())) {
                     callback.accept(0);
                 } else {
                     measureRange(unmeasuredRanges.getFirst(), 0);
