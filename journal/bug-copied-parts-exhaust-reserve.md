@@ -7,6 +7,7 @@ It also stayed full with 2,000 or 4,000 live records before the tombstones. Segm
 
 **Cause.** Each part has its own padding and index file. The first two parts took 28 KiB, and their truncations freed 16 KiB. The third did not fit.
 
-**Open.** No fix was attempted.
+**Open.** No fix was attempted. Two were rejected by reasoning: without index files, reads scan whole parts until the scrub rebuilds them, and smaller parts have more overhead.
+Punching holes into the old file would avoid the copies, but `FileSystem` has no such operation.
 
 **Test.** `FullDirectoryCompactionTest.purgesTombstonesBeforeALiveSuffixOfSeveralParts` is expected to fail.

@@ -132,7 +132,6 @@ class FullDirectoryCompactionTest {
 
     /** Compaction of the second segment, which is writable, would free the directory. */
     @Test
-    @ExpectedToFail(value = "denied-truncation-exhausts-reserve", withExceptions = AssertionError.class)
     void compactsTheSegmentAfterOneWhoseTruncationIsDenied() {
         configureTopic(Map.of("segment.bytes", "200000"));
         commitHalfSupersededKeys();

@@ -177,6 +177,17 @@ final class ReplacementWriter implements RangeWriter {
         return workClass == WorkClass.NEEDED_COMPACTION && extent != null ? extent.segment() : null;
     }
 
+    /** Returns the segment whose suffix compaction replaces, or null. Only its truncation returns the space of the output. */
+    private @Nullable Segment findSegmentToTruncate() {
+        long offset = segment.baseOffset();
+        Extent extent = state.extents.findExtent(offset);
+        return workClass == WorkClass.NEEDED_COMPACTION
+                        && extent != null
+                        && offset > Math.max(extent.startOffset(), state.getStartOffset())
+                ? extent.segment()
+                : null;
+    }
+
     /**
      * Runs on the background loop. The other half of the reserve stays for flushes and checkpoints. If {@code input} is in
      * shared files, its space is freed only after the copies of older segments, so the space for those stays too.
@@ -214,9 +225,12 @@ final class ReplacementWriter implements RangeWriter {
             return;
         }
         Segment input = sizeBytes > 0 ? findCompactedSegment() : null;
+        Segment truncated = findSegmentToTruncate();
         AtomicReference<@Nullable T> result = new AtomicReference<>();
         IoTask task = () -> {
-            if (!isFull || fitsIntoReserve(sizeBytes, input)) {
+            if (!isFull
+                    || (fitsIntoReserve(sizeBytes, input)
+                            && (truncated == null || services.segmentWriter().canTruncateFile(truncated)))) {
                 result.set(operation.runOperation(services.segmentWriter()));
             }
         };

@@ -91,6 +91,14 @@ public final class SegmentWriter {
                 index.findLastEntry(successor.firstEntry(), entry -> entry.offset() <= segment.endOffset()));
     }
 
+    /** Returns whether the file of {@code segment} exists, and its permissions allow {@link #truncateFile}. */
+    public boolean canTruncateFile(Segment segment) throws IOException {
+        Path path = SegmentFiles.getDataPath(context, segment);
+        try (FileHandle file = context.fileSystem().exists(path) ? openForTruncation(path) : null) {
+            return file != null;
+        }
+    }
+
     /** Frees the blocks after the last batch of {@code extent}, unless that is corrupt or the file is not writable. */
     public void truncateFile(Extent extent, EpochHistory epochs) throws IOException {
         long endPosition;
@@ -104,12 +112,20 @@ public final class SegmentWriter {
             }
             endPosition = Blocks.alignUp(scanner.getNextPosition());
         }
-        Path path = SegmentFiles.getDataPath(context, extent.segment());
-        try (FileHandle file = context.fileSystem().openFile(path, OpenMode.DIRECT_WRITE)) {
-            CodeProbes.recordHit("storage.segment_truncated");
-            file.truncate(endPosition);
+        try (FileHandle file = openForTruncation(SegmentFiles.getDataPath(context, extent.segment()))) {
+            if (file != null) {
+                CodeProbes.recordHit("storage.segment_truncated");
+                file.truncate(endPosition);
+            }
+        }
+    }
+
+    private @Nullable FileHandle openForTruncation(Path path) throws IOException {
+        try {
+            return context.fileSystem().openFile(path, OpenMode.DIRECT_WRITE);
         } catch (AccessDeniedException e) {
-            LOGGER.warn("Permission to truncate {} is denied, so its replaced suffix stays allocated", path);
+            LOGGER.warn("Permission to truncate {} is denied, so it is freed only as a whole", path);
+            return null;
         }
     }
 
