@@ -16,7 +16,9 @@ with three choices of the interval's start. With the fourth, a restart still los
 
 **Tests.** In `RetentionTest`, `newLeaderAppliesTombstonesThatItCopiedBeforeARestart`, `newLeaderWithAFullDirectoryAppliesCopiedTombstones` and `newLeaderDeletesByTheSizeAfterTombstonesWithinTheMinimumLag` fail without the fix.
 The other `newLeaderApplies...` tests cover replays and copies. The two `replayedRecords...` tests and `repeatedReplaysWithinTheMinimumLagDoNotSuspendSizeRetention` check that retention continues.
-`replayedRecordsDoNotDelaySizeRetention` replaces a test that required the wait. It expects the same log start 100 s earlier. The simulator sets no minimum lag.
+`replayedRecordsDoNotDelaySizeRetention` replaces a test that required the wait. It expects the same log start 100 s earlier.
+The simulator sets no minimum lag. With a temporary lag of up to 3 s, 31 of 1,200 seeds failed in `DeletionChecker`, which does not model
+[the rule](../docs/storage.md#retention) that the current leader's uncompacted bytes within the lag count. With that rule disabled, all 1,200 passed.
 
 **Cost.** With a minimum lag and recent writes, each election or change of settings reads a log above its limit up to three times, under the background budget. Live records within the lag count in that measurement,
 so it can delete segments that the previous leader would have kept until those records were compacted.
