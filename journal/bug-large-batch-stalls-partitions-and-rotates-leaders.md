@@ -26,5 +26,4 @@ A second broker that is really slow and has long transfers is demoted up to 120 
 **Still open.**
 
 - Smaller batches are not split (`SlowLinkTest.otherPartitionCommitsDuringTheTransfer`, at 160 kbit/s). That needs a window that adapts to the link, which would also limit ordinary traffic. Not built.
-- A load of small batches that delays the probes still demotes each leader (`ImpairmentTest.linkDelayThatMovesWithTheLeadershipDemotesAtMostOneBroker`).
 - The [first demotion](bug-saturated-brokers-demoted-in-turn.md) and the return of the leadership each restart the transfer.

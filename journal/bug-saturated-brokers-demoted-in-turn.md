@@ -13,5 +13,5 @@ until none has had it for 10 s. Ignoring the replication delay was rejected, bec
 
 **Cost.** A second broker with a similar replication delay and fast probes is not demoted if its fault starts within 10 s of the first demotion.
 
-**Still open.** The first demotion still happens (`delayThatMovesWithTheLeadershipDemotesNoBroker`, expected to fail). A load that also delays the probes is not recognized.
+**Still open.** The first demotion still happens (`delayThatMovesWithTheLeadershipDemotesNoBroker`, expected to fail). A load that also delays the probes has [its own rule](bug-saturated-link-rotates-leadership.md).
 Until the leadership has moved, the reports are the same as for a link with too little bandwidth, for which `replicationDelayOfASecondBrokerCountsIfItIsHigherOrLater` requires the demotion.

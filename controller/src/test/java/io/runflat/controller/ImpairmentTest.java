@@ -241,10 +241,29 @@ class ImpairmentTest {
 
     /** A bulk load of small batches saturates the leader's link, which also delays its probes. */
     @Test
-    @ExpectedToFail(value = "saturated-link-rotates-leadership", withExceptions = AssertionError.class)
     void linkDelayThatMovesWithTheLeadershipDemotesAtMostOneBroker() {
         startCluster(3);
         assertThat(delayLinkOfLeader(30_000)).hasSizeLessThan(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 110000", "300, 10000"})
+    void faultAfterALinkDelayThatMovedIsDemotedIfItIsHigherOrLasts(int delayMs, long timeoutMs) {
+        startCluster(3);
+        assertThat(delayLinkOfLeader(15_000)).containsExactly(1);
+        int leaderId = cluster.getPartition(partitionId).leader();
+        cluster.network.clearSlowdowns();
+        slowDown(leaderId, delayMs, 0);
+        cluster.waitUntil(() -> getImpairments().containsKey(leaderId), timeoutMs);
+    }
+
+    @Test
+    void linkDelayThatReturnsWithTheLeadershipDemotesNoFurtherBroker() {
+        startCluster(3);
+        assertThat(delayLinkOfLeader(30_000)).containsExactly(1);
+        cluster.changeIsr(partitionId, 1, 2, 3);
+        assertThat(delayLinkOfLeader(60_000)).isEmpty();
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(1);
     }
 
     /** Each handover restarts the transfer. */

@@ -44,7 +44,7 @@ final class ImpairmentControl {
     private final MetadataState state;
     private final IntFunction<BrokerSession> getSession;
     private final Writer writer;
-    private final LoadDelay loadDelay = new LoadDelay();
+    private final LoadDelay loadDelay;
     private final TransferDelay transferDelay = new TransferDelay();
     private long elapsedMs;
     private long remainingStarvationMs;
@@ -53,6 +53,7 @@ final class ImpairmentControl {
         this.state = state;
         this.getSession = getSession;
         this.writer = writer;
+        this.loadDelay = new LoadDelay(state);
     }
 
     void advanceTime(long tickMs) {
