@@ -136,6 +136,21 @@ class AdminTest {
     }
 
     @Test
+    void waitingRequestKeepsItsArrivalTimeAfterALaterRead() {
+        var request =
+                new DeleteTopicsRequestData().setTopicNames(List.of("events")).setTimeoutMs(2_000);
+        client.sendRequest(request, 4);
+        broker.scheduler.runForMs(100);
+        long sendTimeNanos = broker.process.getMonotonicNanos();
+        client.sendRequest(request, 4);
+        broker.scheduler.runForMs(1_300);
+        client.sendRequest(request, 4);
+        broker.scheduler.runForMs(7_000);
+
+        assertThat(broker.forwardedOrigins.get(1).arrival()).isEqualTo(ArrivalInterval.createExact(sendTimeNanos));
+    }
+
+    @Test
     void reportsUnavailableBrokersAsRetriable() {
         assertThat(ControllerErrors.convertError(ControllerError.BROKER_NOT_AVAILABLE)
                         .exception())

@@ -193,7 +193,8 @@ public final class ClientConnection {
         long delayNanos = Math.max(polls.getReadDelayNanos(nowNanos), activity.getReadDelayNanos(nowNanos));
         // The first input can also have waited for the accept.
         if (delayNanos == 0 && arrivals.hasInput()) {
-            arrivals.recordRead(byteCount);
+            ArrivalInterval exactArrival = ArrivalInterval.createExact(nowNanos);
+            arrivals.recordRead(byteCount, exactArrival, exactArrival);
             return;
         }
         // The clock is read second, so that a pause between the two calls keeps latestNanos an upper bound.
@@ -201,7 +202,7 @@ public final class ClientConnection {
         long latestNanos = clock.getMonotonicNanos() - inputAgeNanos;
         var arrival = new ArrivalInterval(Math.min(nowNanos - delayNanos, latestNanos), latestNanos);
         // An age of 0 is unknown, or belongs to input that followed this read.
-        arrivals.recordDelayedRead(
+        arrivals.recordRead(
                 byteCount,
                 arrival,
                 inputAgeNanos > 0

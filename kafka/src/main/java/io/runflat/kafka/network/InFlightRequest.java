@@ -55,7 +55,7 @@ public final class InFlightRequest implements RequestContext {
         this.responder = responder;
         this.large = large;
         this.readTimeNanos = connection.getLastReadNanos();
-        this.arrival = connection.getArrivals().getArrival(readTimeNanos);
+        this.arrival = connection.getArrivals().getArrival();
         this.silenceNanos = connection.getSilenceNanos();
         this.silenceStartVersion = connection.getSilenceStartVersion();
         this.minSendTimeNanos = connection.getMinSendTimeNanos();

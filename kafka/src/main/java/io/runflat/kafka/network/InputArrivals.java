@@ -5,12 +5,14 @@ import java.util.ArrayDeque;
 
 /** When each request of one connection reached its socket. Owned by the connection's loop. */
 final class InputArrivals {
-    /** The positions count the bytes of the connection's input. */
-    private record DelayedRange(
-            long startPosition, long endPosition, ArrivalInterval arrival, ArrivalInterval lastByteArrival) {}
+    /** Further reads extend the last range and its interval, so a client cannot multiply the ranges with small writes. */
+    static final int MAX_RANGE_COUNT = 16;
 
-    /** The input that may have waited in the socket, from the last consumed byte on. */
-    private final ArrayDeque<DelayedRange> delayedRanges = new ArrayDeque<>(0);
+    /** {@code endPosition} counts the bytes of the connection's input. A range starts at the end of its predecessor. */
+    private record InputRange(long endPosition, ArrivalInterval arrival, ArrivalInterval lastByteArrival) {}
+
+    /** The input from the last consumed byte on. */
+    private final ArrayDeque<InputRange> ranges = new ArrayDeque<>(0);
 
     private long readByteCount;
     private long consumedByteCount;
@@ -19,34 +21,29 @@ final class InputArrivals {
         return readByteCount > 0;
     }
 
-    void recordRead(int byteCount) {
+    /** The reads after one delay share a range. */
+    void recordRead(int byteCount, ArrivalInterval arrival, ArrivalInterval lastByteArrival) {
+        InputRange last = ranges.peekLast();
+        boolean extendsLast = last != null
+                && (ranges.size() == MAX_RANGE_COUNT || last.arrival().earliestNanos() == arrival.earliestNanos());
+        ArrivalInterval rangeArrival = extendsLast
+                ? new ArrivalInterval(ranges.removeLast().arrival().earliestNanos(), arrival.latestNanos())
+                : arrival;
         readByteCount += byteCount;
-    }
-
-    /** The reads after one delay share a range, so a client cannot multiply the ranges with small writes. */
-    void recordDelayedRead(int byteCount, ArrivalInterval arrival, ArrivalInterval lastByteArrival) {
-        DelayedRange last = delayedRanges.peekLast();
-        long startPosition = last != null && last.arrival().earliestNanos() == arrival.earliestNanos()
-                ? delayedRanges.removeLast().startPosition()
-                : readByteCount;
-        recordRead(byteCount);
-        delayedRanges.add(new DelayedRange(startPosition, readByteCount, arrival, lastByteArrival));
+        ranges.add(new InputRange(readByteCount, rangeArrival, lastByteArrival));
     }
 
     /** Records that all input except the last {@code queuedByteCount} bytes has become frames or a partial frame. */
     void recordConsumption(long queuedByteCount) {
         consumedByteCount = readByteCount - queuedByteCount;
-        while (!delayedRanges.isEmpty() && delayedRanges.element().endPosition() < consumedByteCount) {
-            delayedRanges.remove();
+        while (!ranges.isEmpty() && ranges.element().endPosition() < consumedByteCount) {
+            ranges.remove();
         }
     }
 
-    /** Returns the arrival of the last consumed byte. Input without a delay counts as arrived at {@code lastReadNanos}. */
-    ArrivalInterval getArrival(long lastReadNanos) {
-        DelayedRange first = delayedRanges.peek();
-        if (first == null || first.startPosition() >= consumedByteCount) {
-            return ArrivalInterval.createExact(lastReadNanos);
-        }
+    /** Returns the arrival of the last consumed byte. */
+    ArrivalInterval getArrival() {
+        InputRange first = ranges.element();
         return first.endPosition() == consumedByteCount ? first.lastByteArrival() : first.arrival();
     }
 }
