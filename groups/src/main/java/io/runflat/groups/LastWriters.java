@@ -13,7 +13,13 @@ final class LastWriters {
     private static final int MAX_KEY_COUNT = 4_096;
 
     /** A write of {@code connection} that was stamped at a cluster time from {@code startMs} to {@code endMs}. */
-    record Writer(CommitPeriod connection, long startMs, long endMs) {}
+    record Writer(CommitPeriod connection, long startMs, long endMs) {
+        /** Takes the cluster times before and after the stamp. A clock reading between them can move that time in either direction. */
+        static Writer createBetween(CommitPeriod connection, long beforeMs, long afterMs, long elapsedMs) {
+            return new Writer(
+                    connection, Math.min(beforeMs, afterMs - elapsedMs), Math.max(afterMs, beforeMs + elapsedMs));
+        }
+    }
 
     /** The hash code bounds the size of an entry. A collision matters only between writes with the same timestamp. */
     private record Key(int groupIdHashCode, @Nullable PartitionId partitionId) {}

@@ -116,6 +116,7 @@ final class LateCommitFilter {
     }
 
     private void admitWrite(Write write, Runnable onAdmitted) {
+        long monotonicStartMs = loop.getClock().getMonotonicMs();
         long startMs = clock.estimateWriteTimeMs();
         if (write.kind() == WriteKind.COMMIT) {
             for (PartitionId partitionId : write.partitionIds()) {
@@ -125,8 +126,10 @@ final class LateCommitFilter {
             deletionTimes.recordTime(write.groupId(), startMs);
         }
         onAdmitted.run();
-        var writer = new LastWriters.Writer(write.origin().period(), startMs, clock.estimateWriteTimeMs());
-        writer.connection().addCommit(getSilenceStartMs(write.origin().request()), startMs, writer.endMs());
+        long endMs = clock.estimateWriteTimeMs();
+        var writer = LastWriters.Writer.createBetween(
+                write.origin().period(), startMs, endMs, loop.getClock().getMonotonicMs() - monotonicStartMs);
+        writer.connection().addCommit(getSilenceStartMs(write.origin().request()), writer.startMs(), writer.endMs());
         if (write.kind() == WriteKind.COMMIT) {
             for (PartitionId partitionId : write.partitionIds()) {
                 lastWriters.recordWriter(write.groupId(), partitionId, writer);

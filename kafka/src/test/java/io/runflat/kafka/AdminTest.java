@@ -15,6 +15,7 @@ import io.runflat.kafka.protocol.ControllerErrors;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.config.ConfigResource;
@@ -36,6 +37,7 @@ import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -148,6 +150,32 @@ class AdminTest {
         broker.scheduler.runForMs(7_000);
 
         assertThat(broker.forwardedOrigins.get(1).arrival()).isEqualTo(ArrivalInterval.createExact(sendTimeNanos));
+    }
+
+    /** The first read ends {@code extraBytes} into the second request, and leaves {@code freeBytes} of its buffer. */
+    @ParameterizedTest
+    @CsvSource({"0, 0, 5, true", "10, 0, 5, true", "10, 1, 5, true", "0, 1, 5, false", "0, 0, 1100, false"})
+    void inputOfAPauseKeepsItsAgeUntilTheSocketIsDrained(int extraBytes, int freeBytes, long gapMs, boolean isDelayed) {
+        var request =
+                new DeleteTopicsRequestData().setTopicNames(List.of("events")).setTimeoutMs(300);
+        broker.scheduler.runForMs(1_000);
+        long pauseStartNanos = broker.process.getMonotonicNanos();
+        broker.process.pause();
+        broker.scheduler.runForMs(1_200);
+        broker.process.resume();
+        byte[] firstFrame = client.encodeRequest(request, 4);
+        byte[] secondFrame = client.encodeRequest(request, 4);
+        byte[] firstRead = Arrays.copyOf(firstFrame, firstFrame.length + extraBytes);
+        System.arraycopy(secondFrame, 0, firstRead, firstFrame.length, extraBytes);
+
+        client.sendAsSocketRead(firstRead, firstRead.length + freeBytes);
+        broker.scheduler.runForMs(gapMs);
+        long expectedNanos = isDelayed ? pauseStartNanos : broker.process.getMonotonicNanos();
+        client.sendAsSocketRead(Arrays.copyOfRange(secondFrame, extraBytes, secondFrame.length), 2_048);
+        broker.scheduler.runForMs(2_000);
+
+        assertThat(broker.forwardedOrigins.get(1).arrival().earliestNanos())
+                .isBetween(expectedNanos - 50_000_000, expectedNanos);
     }
 
     @Test

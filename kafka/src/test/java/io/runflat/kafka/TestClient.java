@@ -52,6 +52,15 @@ final class TestClient {
         channel.writeInbound(channel.alloc().directBuffer(bytes.length).writeBytes(bytes));
     }
 
+    /** Delivers {@code bytes} as one read of the socket into a buffer of {@code bufferBytes}. */
+    @SuppressWarnings("deprecation")
+    void sendAsSocketRead(byte[] bytes, int bufferBytes) {
+        var handle = channel.config().getRecvByteBufAllocator().newHandle();
+        handle.attemptedBytesRead(bufferBytes);
+        handle.lastBytesRead(bytes.length);
+        sendBytes(bytes);
+    }
+
     void sendRequest(ApiMessage body, int version) {
         sendBytes(encodeRequest(body, version));
     }

@@ -38,6 +38,7 @@ public final class ClientConnection {
     private final ConnectionSilence silence;
     private final SocketPollTracker polls;
     private final InputArrivals arrivals = new InputArrivals();
+    private final SocketBacklog backlog = new SocketBacklog();
     private final long acceptTimeNanos;
 
     private Runnable closeListener = () -> {};
@@ -186,11 +187,21 @@ public final class ClientConnection {
         return hasProducedWithoutAcks;
     }
 
+    /** See {@link SocketBacklog#recordRead}. */
+    void recordSocketRead(int byteCount, boolean isBufferFull, boolean continuesFrame) {
+        long nowNanos = shard.getLoop().getClock().getMonotonicNanos();
+        backlog.recordRead(nowNanos, getPollDelayNanos(nowNanos), byteCount, isBufferFull, continuesFrame);
+    }
+
+    private long getPollDelayNanos(long nowNanos) {
+        return Math.max(polls.getReadDelayNanos(nowNanos), activity.getReadDelayNanos(nowNanos));
+    }
+
     void recordRead(int byteCount) {
         Clock clock = shard.getLoop().getClock();
         long nowNanos = clock.getMonotonicNanos();
         silence.recordRead(nowNanos);
-        long delayNanos = Math.max(polls.getReadDelayNanos(nowNanos), activity.getReadDelayNanos(nowNanos));
+        long delayNanos = Math.max(getPollDelayNanos(nowNanos), backlog.getDelayNanos(nowNanos));
         // The first input can also have waited for the accept.
         if (delayNanos == 0 && arrivals.hasInput()) {
             ArrivalInterval exactArrival = ArrivalInterval.createExact(nowNanos);
@@ -205,7 +216,7 @@ public final class ClientConnection {
         arrivals.recordRead(
                 byteCount,
                 arrival,
-                inputAgeNanos > 0
+                inputAgeNanos > 0 && backlog.isSendTimeOfLastByte(latestNanos)
                         ? new ArrivalInterval(latestNanos - SocketStatistics.MAX_AGE_ERROR_NANOS, latestNanos)
                         : arrival);
     }

@@ -82,8 +82,13 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        channel.config().setRecvByteBufAllocator(new ReadBufferAllocator(limits.getBudget(Pool.REQUESTS)));
+        channel.config()
+                .setRecvByteBufAllocator(new ReadBufferAllocator(limits.getBudget(Pool.REQUESTS), this::onSocketRead));
         pacer.scheduleStart(startTask);
+    }
+
+    private void onSocketRead(int byteCount, boolean isBufferFull) {
+        connection.recordSocketRead(byteCount, isBufferFull, frames.getPartialFrameSize() > 0);
     }
 
     /** The timeouts exclude the wait for this call. */

@@ -10,11 +10,18 @@ import io.netty.util.UncheckedBooleanSupplier;
  * exhausted, a read takes only a small request, so that a large one has to pass {@link ReadAdmission}.
  */
 final class ReadBufferAllocator extends AdaptiveRecvByteBufAllocator {
-    private final MemoryBudget memory;
+    interface ReadListener {
+        /** Precedes the delivery of the bytes to the pipeline. After a full buffer, the socket may hold more. */
+        void onSocketRead(int byteCount, boolean isBufferFull);
+    }
 
-    ReadBufferAllocator(MemoryBudget memory) {
+    private final MemoryBudget memory;
+    private final ReadListener listener;
+
+    ReadBufferAllocator(MemoryBudget memory, ReadListener listener) {
         super(2048, 16 * 1024, 1 << 20);
         this.memory = memory;
+        this.listener = listener;
     }
 
     @Override
@@ -34,6 +41,14 @@ final class ReadBufferAllocator extends AdaptiveRecvByteBufAllocator {
         public ByteBuf allocate(ByteBufAllocator allocator) {
             return allocator.ioBuffer(
                     memory.isExhausted() ? Math.min(guess(), ReadAdmission.SMALL_REQUEST_BYTES) : guess());
+        }
+
+        @Override
+        public void lastBytesRead(int byteCount) {
+            super.lastBytesRead(byteCount);
+            if (byteCount > 0) {
+                listener.onSocketRead(byteCount, byteCount == attemptedBytesRead());
+            }
         }
 
         @Override

@@ -1,0 +1,19 @@
+# After a pause, input beyond the first read counted as new
+
+**Found by** a tester (a model).
+
+**How it showed.** A broker was paused for 1.2 s with a librdkafka alteration of 3 KB in its socket. The call timed out, and another client set `retention.ms=-1` through another broker. The old request was then applied, and deleted all records.
+DeleteRecords and pipelined DeleteGroups lost later records and commits in the same way.
+
+**Cause.** Only the first poll after a pause reported a delay, and it reads 2 to 16 KiB.
+
+**Fix.** `SocketBacklog` gives later reads the age of the first, while the previous one filled its buffer or ended inside a request. It observes the reads below TLS. The kernel's receive time no longer dates a request if more input follows it or arrived after the first read.
+
+**A second cause.** With that fix, 5 commits were still lost in 60 rounds of about 300. A clock reading can lower the cluster time by milliseconds, so a commit's stamp fell outside the interval that `LastWriters` had for it, and counted as the deleting connection's own.
+A temporary log line showed such falls. The interval now covers both directions, and 60 more rounds lost none.
+
+**Tests.** `AdminTest.inputOfAPauseKeepsItsAgeUntilTheSocketIsDrained`, `SocketBacklogTest` and `LastWritersTest`. Two mutations remove the fixes.
+
+**Cost.** A new request that joins a backlog counts as old as the pause, so a conflicting change can fail it retriably. The backlog ends after 16 MiB.
+
+**Left.** Whole requests that wait in the client's send buffer, and arrive a round trip after the socket was drained, are [delayed by the network](bug-retransmitted-admin-request.md).
