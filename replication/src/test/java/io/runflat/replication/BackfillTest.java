@@ -169,6 +169,27 @@ class BackfillTest {
     }
 
     @Test
+    void copiesARestoredSegmentAfterDeclaringItsRangeLost() throws IOException {
+        Path segmentPath = findSegmentFile(first, 1);
+        Path backupPath = segmentPath.resolveSibling("backup");
+        first.fileSystem.renameFile(segmentPath, backupPath);
+        second.crash();
+        second.fileSystem.wipeDisk();
+        second.start();
+        startThird();
+        cluster.commitIsr(1);
+        cluster.waitUntil(() -> third.getLog().getDamage().findLostRange(0) != null);
+        cluster.scheduler.runForMs(20_000);
+
+        first.fileSystem.renameFile(backupPath, segmentPath);
+        cluster.scheduler.runForMs(10_000);
+
+        assertThat(first.getLog().getDamage().findLostRange(0)).isNull();
+        assertThat(third.getLog().getDamage().findLostRange(0)).isNull();
+        assertThirdHasAllRecords();
+    }
+
+    @Test
     void adoptsAStartOffsetWithinTheAbsentRange() {
         for (TestBroker broker : List.of(first, second)) {
             broker.getLog().advanceStartOffset(777, () -> {});

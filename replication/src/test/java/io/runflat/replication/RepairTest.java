@@ -149,6 +149,29 @@ class RepairTest {
     }
 
     @Test
+    void followersThatReceivedALostRangeCopyARestoredSegment() throws IOException {
+        Path segmentPath = findFile(first, ".log");
+        long position = findIndexedPosition(first, FIRST_PRODUCER_RECORD_COUNT - 1);
+        ByteBuffer backup = ByteBuffer.allocate(1);
+        try (FileHandle file = first.fileSystem.openFile(segmentPath, FileSystem.OpenMode.BUFFERED)) {
+            file.read(backup, position);
+            loseRange();
+            cluster.commitIsr(1, 2, 3);
+            cluster.scheduler.runForMs(20_000);
+
+            file.write(backup.flip(), position);
+        }
+        cluster.scheduler.runForMs(10_000);
+
+        for (TestBroker broker : List.of(first, second, third)) {
+            assertThat(broker.directory.getDamagedPartitions())
+                    .as("damaged partitions of broker %s", broker.id)
+                    .isEmpty();
+            assertThat(broker.readCommitted()).isEqualTo(VALUES);
+        }
+    }
+
+    @Test
     void deletingRecordsUpToTheEndOfALostRangeEndsTheDamage() throws IOException {
         long endOffset = loseRange().endOffset();
         cluster.commitIsr(1, 2, 3);

@@ -28,6 +28,9 @@ public interface PartitionLog {
         /** A read or the scrub found new corruption in these committed offsets; see {@link #getDamage}. */
         void onCorruptionFound(long startOffset, long endOffset);
 
+        /** The log has a new lost range; see {@link LogDamage#findLostRange}. */
+        default void onLostRangeAdded() {}
+
         /** See {@link LogRanges#findStaleRange}. */
         default void onStaleRangeFound() {}
     }

@@ -211,6 +211,11 @@ final class Replica implements Partition, PartitionLog.Listener {
     }
 
     @Override
+    public void onLostRangeAdded() {
+        rangeFetcher.requestRepair();
+    }
+
+    @Override
     public void onStaleRangeFound() {
         rangeFetcher.requestRepair();
     }

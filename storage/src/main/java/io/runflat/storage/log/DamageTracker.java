@@ -232,9 +232,15 @@ final class DamageTracker implements LogDamage {
     private boolean addLostRange(long startOffset, long endOffset) {
         boolean isNew = integrity.lostRanges.addRange(startOffset, endOffset);
         if (isNew) {
-            log.recordIntegrityChange();
+            publishLostRange();
         }
         return isNew;
+    }
+
+    /** Persists a new lost range. The listener runs in its own task, because the caller may be inside a fetch or an append. */
+    void publishLostRange() {
+        log.recordIntegrityChange();
+        shard.loop.execute(() -> log.notifyListener(PartitionLog.Listener::onLostRangeAdded));
     }
 
     /** A scan may pass offsets that its segment no longer provides. Those findings are ignored. */

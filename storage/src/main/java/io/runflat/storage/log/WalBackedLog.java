@@ -307,7 +307,7 @@ final class WalBackedLog implements PartitionLog {
         if (!core.isClosed()) {
             state.appendLostRange(lost, shard.getTickTimeMs());
             journal.logMutation(EntryHeader.Type.LOST_RANGE, lost.writeTo(Unpooled.buffer()));
-            core.recordIntegrityChange();
+            damage.publishLostRange();
         }
     }
 
