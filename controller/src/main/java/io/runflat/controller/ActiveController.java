@@ -166,6 +166,10 @@ final class ActiveController {
         return brokers.findStalledPartitions();
     }
 
+    List<Integer> findSearchAwaitedBrokers() {
+        return recoveries.findSearchAwaitedBrokers();
+    }
+
     /** See {@link BrokerControl#handleHeartbeat}. */
     boolean handleHeartbeat(Heartbeat.BrokerStatus status, long knownVersion) {
         boolean isSessionRenewed = brokers.handleHeartbeat(status, knownVersion);
@@ -392,6 +396,6 @@ final class ActiveController {
                 config.placementWidth(),
                 writer.getMatchIndexes(),
                 findStalledPartitions(),
-                recoveries.findSearchAwaitedBrokers());
+                findSearchAwaitedBrokers());
     }
 }

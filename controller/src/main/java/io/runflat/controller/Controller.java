@@ -109,6 +109,11 @@ public final class Controller {
         return active == null ? List.of() : active.findStalledPartitions();
     }
 
+    /** Returns the brokers for which a log search waits, including unregistered ones. Call on the controller's loop. */
+    public List<Integer> findSearchAwaitedBrokers() {
+        return active == null ? List.of() : active.findSearchAwaitedBrokers();
+    }
+
     private void closeNow() {
         if (!closed) {
             closed = true;

@@ -112,6 +112,8 @@ class MetadataLossIT {
     @Test
     void logSearchWaitsForBrokersThatTheLostEntriesRegistered() throws Exception {
         ClusterOptions options = TestCluster.createOptions(directory, 4, 3);
+        Map<Integer, MonitoringClient> controllers =
+                MonitoringClient.configureListeners(options, List.of(1001, 1002, SURVIVOR_ID));
         try (LocalCluster cluster = LocalCluster.openCluster(options)) {
             List<Integer> knownIds = List.of(1001, 1002, SURVIVOR_ID, 1, 2);
             cluster.startNodes(knownIds);
@@ -137,6 +139,13 @@ class MetadataLossIT {
                 cluster.startNodes(knownIds);
                 commands.waitForStatus(
                         status -> status.get("offlinePartitions").toString().contains("\"awaitedBrokers\":[3,4]"));
+                for (int brokerId : List.of(3, 4)) {
+                    assertThat(controllers.values())
+                            .map(controller -> controller.sumSamples(
+                                    "runflat_cluster_broker_awaited_partitions", "broker=\"" + brokerId + "\""))
+                            .as("partitions that await broker %s, by controller", brokerId)
+                            .contains(1.0);
+                }
             }
             cluster.startNodes(List.of(3, 4));
 

@@ -9,7 +9,6 @@ import io.runflat.local.cluster.LocalCluster;
 import io.runflat.local.cluster.RunflatLauncher;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -57,12 +56,7 @@ class MonitoringIT {
     static void startCluster() throws Exception {
         ClusterOptions options = TestCluster.createOptions(directory, 3, 1)
                 .setProperty(node -> node.isBroker(), "metrics.max.series", "" + MAX_SERIES_COUNT);
-        for (int nodeId : List.of(1, 2, 3, CONTROLLER_ID)) {
-            try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-                NODES.put(nodeId, new MonitoringClient(socket.getLocalPort()));
-                options.setProperty(node -> node.id() == nodeId, "metrics.listener", ":" + socket.getLocalPort());
-            }
-        }
+        NODES.putAll(MonitoringClient.configureListeners(options, List.of(1, 2, 3, CONTROLLER_ID)));
         cluster = LocalCluster.startCluster(options);
 
         clients = new JavaClients(cluster.getBootstrapServers());

@@ -42,6 +42,12 @@ public final class AwaitedReplicas {
         return possibleCopies.isEmpty() ? findAbsentReplicas(partition, findBroker, isStopped) : possibleCopies;
     }
 
+    /** Uses the active controller's {@code searchAwaitedIds} for a log search, which also waits for unregistered brokers. */
+    public static List<Integer> findAwaitedBrokers(
+            PartitionInfo partition, Map<Integer, BrokerInfo> brokers, List<Integer> searchAwaitedIds) {
+        return partition.isSearchingLogs() ? searchAwaitedIds : findAwaitedBrokers(partition, brokers);
+    }
+
     private static List<Integer> findAbsentReplicas(
             PartitionInfo partition, IntFunction<@Nullable BrokerInfo> findBroker, IntPredicate isAbsent) {
         return partition.replicas().stream()

@@ -135,7 +135,7 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean 
                 getDamagedReplicas(image),
                 info.incompleteReplicas(),
                 info.substitutes(),
-                info.isSearchingLogs() ? searchAwaitedIds : AwaitedReplicas.findAwaitedBrokers(info, image.brokers()),
+                AwaitedReplicas.findAwaitedBrokers(info, image.brokers(), searchAwaitedIds),
                 info.isSearchingLogs(),
                 stalled);
     }

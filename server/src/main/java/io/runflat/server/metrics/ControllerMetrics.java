@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** The role of a controller and, while it is active, the state of the cluster. */
@@ -31,7 +32,7 @@ record ControllerMetrics(Controller controller, EventLoop loop) implements Metri
         HEALTHY
     }
 
-    private record ClusterSample(ClusterImage image, List<PartitionId> stalledIds) {}
+    private record ClusterSample(ClusterImage image, List<PartitionId> stalledIds, List<Integer> searchAwaitedIds) {}
 
     Optional<String> findReadinessProblem() {
         return controller.getStatus().role() == ControllerStatus.Role.OUTDATED
@@ -47,13 +48,19 @@ record ControllerMetrics(Controller controller, EventLoop loop) implements Metri
         scrape.addValue(Metric.CONTROLLER_TERM, status.term());
         scrape.addValue(Metric.METADATA_VERSION, status.metadataVersion());
         if (isActive) {
-            scrape.queryLoop(loop, () -> new ClusterSample(controller.getImage(), controller.findStalledPartitions()))
-                    .ifPresent(
-                            sample -> collectClusterMetrics(scrape, sample.image(), Set.copyOf(sample.stalledIds())));
+            scrape.queryLoop(
+                            loop,
+                            () -> new ClusterSample(
+                                    controller.getImage(),
+                                    controller.findStalledPartitions(),
+                                    controller.findSearchAwaitedBrokers()))
+                    .ifPresent(sample -> collectClusterMetrics(scrape, sample));
         }
     }
 
-    private static void collectClusterMetrics(Scrape scrape, ClusterImage image, Set<PartitionId> stalledIds) {
+    private static void collectClusterMetrics(Scrape scrape, ClusterSample sample) {
+        ClusterImage image = sample.image();
+        Set<PartitionId> stalledIds = Set.copyOf(sample.stalledIds());
         List<PartitionInfo> partitions = image.topics().values().stream()
                 .flatMap(topic -> topic.partitions().stream())
                 .toList();
@@ -62,13 +69,17 @@ record ControllerMetrics(Controller controller, EventLoop loop) implements Metri
                 BrokerState.class,
                 image.brokers().values().stream().map(ControllerMetrics::getBrokerState));
         List<Integer> awaitedIds = partitions.stream()
-                .flatMap(partition -> AwaitedReplicas.findAwaitedBrokers(partition, image.brokers()).stream())
+                .flatMap(partition ->
+                        AwaitedReplicas.findAwaitedBrokers(partition, image.brokers(), sample.searchAwaitedIds())
+                                .stream())
                 .toList();
-        for (BrokerInfo broker : image.brokers().values()) {
+        Set<Integer> brokerIds = new TreeSet<>(image.brokers().keySet());
+        brokerIds.addAll(awaitedIds);
+        for (int brokerId : brokerIds) {
             scrape.addValue(
-                    Metric.CLUSTER_BROKER_AWAITED_PARTITIONS,
-                    Collections.frequency(awaitedIds, broker.id()),
-                    broker.id());
+                    Metric.CLUSTER_BROKER_AWAITED_PARTITIONS, Collections.frequency(awaitedIds, brokerId), brokerId);
+        }
+        for (BrokerInfo broker : image.brokers().values()) {
             for (Impairment cause : Impairment.values()) {
                 scrape.addFlag(
                         Metric.CLUSTER_BROKER_IMPAIRED,
