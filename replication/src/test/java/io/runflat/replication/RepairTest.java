@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.metadata.Substitute;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.ReadStatus;
 import java.io.IOException;
@@ -16,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each replica has one segment with most of its 1,500 records, which are no longer in memory. */
 class RepairTest {
@@ -169,6 +173,24 @@ class RepairTest {
                     .isEmpty();
             assertThat(broker.readCommitted()).isEqualTo(VALUES);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "lost-range-blocks-drain-of-substitute", withExceptions = AssertionError.class)
+    void releasesASubstituteThatNeverHeldALostRange() throws IOException {
+        loseRange();
+        for (TestBroker broker : List.of(first, second, third)) {
+            broker.reportedDamage = List.of(TestCluster.PARTITION_ID);
+        }
+        cluster.replicas = List.of(1, 2, 3, 4);
+        cluster.substitutes = List.of(new Substitute(4, 3, Substitute.Role.RETIRING));
+        cluster.commitIsr(1, 2, 3);
+        cluster.scheduler.runForMs(1_000);
+        // Settles a proposal about the followers' completeness, which blocks other proposals.
+        cluster.publishImage();
+        cluster.scheduler.runForMs(20_000);
+
+        assertThat(cluster.proposals).map(Proposal::action).contains(Action.RELEASE_REPLICAS);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.runflat.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
 
@@ -17,6 +18,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeConfigTest {
     private static final long GIB = 1L << 30;
@@ -41,6 +43,18 @@ class NodeConfigTest {
                         .createStorageConfig(GIB)
                         .scrub())
                 .isEqualTo(new StorageConfig.Scrub(1_000, StorageConfig.Scrub.DEFAULT.intervalMs(), false));
+    }
+
+    /** An acceptance raises the metadata version above the setting, so a second loss needs a higher value. */
+    @Test
+    @ExpectedToFail(value = "highest-loss-version-blocks-second-recovery", withExceptions = AssertionError.class)
+    void acceptsTheVersionThatFollowsTheHighestAcceptedLoss() {
+        String overrides = "process.roles=controller;node.id=100;accepted.metadata.loss.version=";
+        long firstLossVersion = parseConfig(overrides + 100_000_000_000L)
+                .createControllerConfig()
+                .acceptedLossVersion();
+
+        assertThatCode(() -> parseConfig(overrides + (firstLossVersion + 1))).doesNotThrowAnyException();
     }
 
     @Test
