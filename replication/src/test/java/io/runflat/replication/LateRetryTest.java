@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -174,6 +175,38 @@ class LateRetryTest {
                 .usingRecursiveComparison()
                 .isEqualTo(originals.get(sequence));
         assertThat(sendUntilAccepted(createBatch(2)).baseOffset).isEqualTo(2_002);
+    }
+
+    @Test
+    void retriesOfAnExpiredProducerAreFoundAfterOneWhoseOriginalIsDeleted() {
+        assertSuccessorsOfDeletedBatchesAreFound(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "expired-retry-duplicates-intact-successors", withExceptions = AssertionError.class)
+    void nextLeaderFindsTheRetriesAfterOneWhoseOriginalIsDeleted() {
+        assertSuccessorsOfDeletedBatchesAreFound(2);
+    }
+
+    private void assertSuccessorsOfDeletedBatchesAreFound(int laterLeaderId) {
+        List<ByteBuf> batches =
+                IntStream.range(0, 5).mapToObj(this::createBatch).toList();
+        batches.subList(0, 2).forEach(this::sendBatch);
+        deleteRecords();
+        batches.subList(2, 5).forEach(this::sendBatch);
+        expireProducers();
+        ((ProducerTable) cluster.getBroker(2).getLog().getProducerHistory())
+                .expireProducers(Long.MAX_VALUE, Long.MAX_VALUE);
+        batches.subList(0, 2).forEach(this::sendUntilAccepted);
+        if (laterLeaderId != cluster.leader) {
+            cluster.electLeader(laterLeaderId, List.of(1, 2, 3));
+        }
+
+        assertThat(batches.subList(2, 5).stream().map(batch -> sendBatch(batch).baseOffset))
+                .containsExactly(2L, 3L, 4L);
+        assertThat(sendBatch(createBatch(6)).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(sendBatch(createBatch(5)).baseOffset).isEqualTo(7);
+        assertThat(sendBatch(createBatch(6)).baseOffset).isEqualTo(8);
     }
 
     @Test
