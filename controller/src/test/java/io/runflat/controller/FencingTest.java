@@ -173,6 +173,17 @@ class FencingTest {
     }
 
     @Test
+    void admitsAnUnhealthyReplicaInPlaceOfAnEqualMember() {
+        cluster.getBroker(3).directory.health = DirectoryHealth.DEGRADED;
+        cluster.waitUntil(() -> getPartition().isr().size() == 2, 100);
+        cluster.getBroker(2).directory.health = DirectoryHealth.DEGRADED;
+        cluster.scheduler.runForMs(100);
+
+        assertThat(cluster.sendProposal(partitionId, Action.CHANGE_ISR, 1, 3)).isEqualTo(ControllerError.NONE);
+        assertThat(getPartition().isr()).containsExactly(1, 3);
+    }
+
+    @Test
     void fullLeaderHandsOverToAnAdmittedDegradedFollowerWithAMinimumOfOne() {
         cluster.send(TopicControlTest.createAlteration(
                 partitionId.topicId(), new Change("min.insync.replicas", Operation.SET, "1")));

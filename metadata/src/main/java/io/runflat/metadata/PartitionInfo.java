@@ -332,6 +332,15 @@ public record PartitionInfo(
 
     /** A replica that is not healthy may join the ISR only if too few members are in as good a condition. That includes a full disk, which can still store the epoch marker that a leader needs to serve its end offset. */
     public boolean canAdmit(BrokerInfo broker, DirectoryId directoryId, IntFunction<@Nullable BrokerInfo> findBroker) {
+        return canAdmit(broker, directoryId, isr, findBroker);
+    }
+
+    /** Counts only the ISR members that are among {@code retainedIds}. */
+    public boolean canAdmit(
+            BrokerInfo broker,
+            DirectoryId directoryId,
+            List<Integer> retainedIds,
+            IntFunction<@Nullable BrokerInfo> findBroker) {
         ReplicaCondition condition = ReplicaCondition.evaluateReplica(broker, directoryId);
         if (condition == ReplicaCondition.HEALTHY || !condition.isBetterThan(ReplicaCondition.SHUTTING_DOWN)) {
             return condition == ReplicaCondition.HEALTHY;
@@ -340,6 +349,7 @@ public record PartitionInfo(
         for (int memberId : isr) {
             BrokerInfo member = findBroker.apply(memberId);
             if (member != null
+                    && retainedIds.contains(memberId)
                     && !hasIsrPrecedence(
                             broker.id(),
                             condition,

@@ -8,6 +8,7 @@ import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.Impairment;
 import io.runflat.replication.TestBroker.AppendResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +83,23 @@ class IsrProposalTest {
         cluster.publishImage();
         assertThat(cluster.waitForProposal().isr()).contains(3);
         assertThat(follower.directory.getHealth()).isEqualTo(DirectoryHealth.DEGRADED);
+    }
+
+    @Test
+    void demotedFollowerReplacesADemotedMemberOnlyIfThatCannotReachTheLeader() {
+        follower.impairment = Impairment.UNREACHABLE_PEERS;
+        cluster.getBroker(2).impairment = Impairment.UNREACHABLE_PEERS;
+        cluster.commitIsr(1, 2);
+        cluster.commitValues(7);
+        cluster.scheduler.runForMs(2_000);
+        assertThat(cluster.proposals).isEmpty();
+
+        cluster.isolate(2);
+        AppendResult result = leader.append(8);
+        assertThat(cluster.waitForProposal().isr()).containsExactly(1, 3);
+        assertThat(result.isDone()).isFalse();
+        cluster.commitIsr(1, 3);
+        assertThat(cluster.waitForResult(result).error).isEqualTo(PartitionError.NONE);
     }
 
     @Test

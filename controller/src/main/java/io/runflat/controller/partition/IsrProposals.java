@@ -112,7 +112,10 @@ public final class IsrProposals {
         for (Admission admission : proposal.admissions()) {
             if (!EpochChecks.isCurrentIncarnation(state, admission.brokerId(), admission.brokerEpoch())
                     || !partition.canAdmit(
-                            state.getBroker(admission.brokerId()), admission.directoryId(), state::findBroker)) {
+                            state.getBroker(admission.brokerId()),
+                            admission.directoryId(),
+                            proposal.isr(),
+                            state::findBroker)) {
                 CodeProbes.recordHit("controller.ineligible_admission");
                 return INELIGIBLE_REPLICA;
             }

@@ -5,16 +5,19 @@ import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.Impairment;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which followers a leader proposes to remove from the ISR or to admit, and whether enough are in sync. */
@@ -76,20 +79,55 @@ final class IsrPolicy {
         PartitionInfo info = replica.getInfo();
         Map<Integer, ReplicaProgress> candidatesBySlot = new LinkedHashMap<>();
         for (ReplicaProgress follower : replicaSet.getReplicas()) {
-            if (!follower.inIsr && hasCaughtUp(follower) && isEligible(follower) && canEnterSlot(follower)) {
+            if (!follower.inIsr
+                    && hasCaughtUp(follower)
+                    && isEligible(follower, info.isr())
+                    && canEnterSlot(follower)) {
                 candidatesBySlot.merge(
                         info.getSlot(follower.brokerId),
                         follower,
                         (first, second) -> info.isPreferredMember(second.brokerId) ? second : first);
             }
         }
-        if (candidatesBySlot.isEmpty()) {
-            return;
+        if (!candidatesBySlot.isEmpty()) {
+            proposeCandidates(candidatesBySlot.values(), this::findOccupant);
+        } else if (shard.getImage().clusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS) {
+            proposeReplacement();
         }
-        List<Integer> isr = new ArrayList<>(info.isr());
+    }
+
+    /**
+     * Brokers that are demoted for unreachable peers are in equal conditions, although only some of them reach this leader. An
+     * admission alone would let the controller remove the wrong one.
+     */
+    private void proposeReplacement() {
+        for (ReplicaProgress member : replicaSet.getReplicas()) {
+            BrokerInfo broker = shouldRemove(member) ? shard.findBroker(member.brokerId) : null;
+            if (broker == null || broker.impairment() != Impairment.UNREACHABLE_PEERS) {
+                continue;
+            }
+            List<Integer> retainedIds = new ArrayList<>(replica.getInfo().isr());
+            retainedIds.remove(Integer.valueOf(member.brokerId));
+            for (ReplicaProgress follower : replicaSet.getReplicas()) {
+                ReplicaProgress occupant = findOccupant(follower);
+                if (!follower.inIsr
+                        && (occupant == null || occupant.brokerId == member.brokerId)
+                        && hasCaughtUp(follower)
+                        && isEligible(follower, retainedIds)) {
+                    proposeCandidates(List.of(follower), _ -> member);
+                    return;
+                }
+            }
+        }
+    }
+
+    private void proposeCandidates(
+            Collection<ReplicaProgress> candidates,
+            Function<ReplicaProgress, @Nullable ReplicaProgress> findReplacedMember) {
+        List<Integer> isr = new ArrayList<>(replica.getInfo().isr());
         List<Admission> admissions = new ArrayList<>();
-        for (ReplicaProgress follower : candidatesBySlot.values()) {
-            ReplicaProgress occupant = findOccupant(follower);
+        for (ReplicaProgress follower : candidates) {
+            ReplicaProgress occupant = findReplacedMember.apply(follower);
             if (occupant != null) {
                 CodeProbes.recordHit("replication.swap_proposed");
                 isr.remove(Integer.valueOf(occupant.brokerId));
@@ -198,12 +236,12 @@ final class IsrPolicy {
         return false;
     }
 
-    private boolean isEligible(ReplicaProgress follower) {
+    private boolean isEligible(ReplicaProgress follower, List<Integer> retainedIds) {
         Subscription subscription = Objects.requireNonNull(follower.subscription);
         BrokerInfo broker = shard.findBroker(follower.brokerId);
         return broker != null
                 && broker.epoch() == subscription.brokerEpoch()
-                && replica.getInfo().canAdmit(broker, subscription.directoryId(), shard::findBroker)
+                && replica.getInfo().canAdmit(broker, subscription.directoryId(), retainedIds, shard::findBroker)
                 && (follower.lag.isReadmissionDue(shard.getTimeMs()) || hasMemberToRemove() || !hasEnoughReplicas());
     }
 
