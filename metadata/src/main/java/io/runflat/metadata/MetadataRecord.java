@@ -58,9 +58,17 @@ public sealed interface MetadataRecord {
     @WireTag(5)
     record TopicRemoval(TopicId id) implements MetadataRecord {}
 
-    /** The leader epoch of new partitions. It is above every leader epoch of every deleted topic. */
+    /**
+     * The leader epoch of new partitions. It is above every leader epoch of every deleted topic.
+     *
+     * @param deletedTopicName a name to record until a topic reuses it, or newer names evict it. Since cluster version 3
+     */
     @WireTag(6)
-    record InitialLeaderEpoch(int leaderEpoch) implements MetadataRecord {}
+    record InitialLeaderEpoch(int leaderEpoch, @Nullable String deletedTopicName) implements MetadataRecord {
+        public InitialLeaderEpoch(int leaderEpoch) {
+            this(leaderEpoch, null);
+        }
+    }
 
     /** The lowest producer ID that was never allocated. */
     @WireTag(7)
@@ -88,10 +96,6 @@ public sealed interface MetadataRecord {
     /** Raises the {@link ClusterVersion}. A cluster without this record has the initial one. */
     @WireTag(12)
     record ClusterVersionChange(int clusterVersion) implements MetadataRecord {}
-
-    /** Records a name until a topic reuses it, or newer names evict it. Since cluster version 3. */
-    @WireTag(13)
-    record DeletedTopicName(String name) implements MetadataRecord {}
 
     @WireTag(20)
     record AclAddition(Acl acl) implements MetadataRecord {}

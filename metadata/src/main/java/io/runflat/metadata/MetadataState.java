@@ -62,8 +62,7 @@ public final class MetadataState {
             case MetadataRecord.TopicRemoval removal -> removeTopic(removal.id());
             case MetadataRecord.TopicTombstone tombstone -> tombstones.put(tombstone.name(), tombstone);
             case MetadataRecord.TombstoneRemoval removal -> tombstones.remove(removal.name());
-            case MetadataRecord.DeletedTopicName deleted -> addDeletedTopicName(deleted.name());
-            case MetadataRecord.InitialLeaderEpoch epoch -> initialLeaderEpoch = epoch.leaderEpoch();
+            case MetadataRecord.InitialLeaderEpoch epoch -> applyInitialLeaderEpoch(epoch);
             case MetadataRecord.NextProducerId next -> nextProducerId = next.producerId();
             case MetadataRecord.AclAddition addition -> security.addAcl(addition.acl());
             case MetadataRecord.AclRemoval removal -> security.removeAcl(removal.acl());
@@ -107,8 +106,11 @@ public final class MetadataState {
         }
     }
 
-    private void addDeletedTopicName(String name) {
-        deletedTopicNames.addLast(name);
+    private void applyInitialLeaderEpoch(MetadataRecord.InitialLeaderEpoch record) {
+        initialLeaderEpoch = record.leaderEpoch();
+        if (record.deletedTopicName() != null) {
+            deletedTopicNames.addLast(record.deletedTopicName());
+        }
         if (deletedTopicNames.size() > MAX_DELETED_TOPIC_NAME_COUNT) {
             deletedTopicNames.removeFirst();
         }
@@ -127,7 +129,7 @@ public final class MetadataState {
         overrides.valuesByBroker().forEach((id, values) -> records.add(new MetadataRecord.BrokerConfig(id, values)));
         records.addAll(security.createRecords());
         records.addAll(tombstones.values());
-        deletedTopicNames.forEach(name -> records.add(new MetadataRecord.DeletedTopicName(name)));
+        deletedTopicNames.forEach(name -> records.add(new MetadataRecord.InitialLeaderEpoch(initialLeaderEpoch, name)));
         for (TopicState topic : topics.values()) {
             records.add(topic.createRecord(topic.getConfig()));
         }

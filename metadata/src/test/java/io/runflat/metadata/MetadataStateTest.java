@@ -83,7 +83,7 @@ class MetadataStateTest {
     @Test
     void recordsRestoreTheLatestDeletedTopicNamesThatAreUnused() {
         for (int index = 0; index <= MetadataState.MAX_DELETED_TOPIC_NAME_COUNT; index++) {
-            state.applyRecord(new MetadataRecord.DeletedTopicName("topic-" + index));
+            state.applyRecord(new MetadataRecord.InitialLeaderEpoch(index, "topic-" + index));
         }
         addTopic(FIRST_ID, "topic-2");
 

@@ -1,0 +1,16 @@
+package io.runflat.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.codec.WireTag;
+import org.junit.jupiter.api.Test;
+
+class MetadataRecordTest {
+    /** A node skips an unknown component but cannot decode an unknown tag, so a new tag needs a new cluster version. */
+    @Test
+    void usesOnlyTagsThatEveryBuildOfClusterVersion3Decodes() {
+        assertThat(MetadataRecord.class.getPermittedSubclasses())
+                .extracting(type -> type.getAnnotation(WireTag.class).value())
+                .containsExactlyInAnyOrder(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20, 21, 22, 23);
+    }
+}
