@@ -10,6 +10,6 @@ topic's leader forwards batches to the new one. That is worse than the delay, so
 **Fix.** The metadata keeps the last 10,000 deleted names, and `TopicCreation` has a topic's first leader epoch and whether its name was among them. The first leader of a topic without a predecessor holds nothing.
 The same 100 sends took 0.9 s, and 0 of 20 recreations reordered records.
 
-**Cost.** A new record and a new field in cluster version 3, and up to 4 MB of heap per node (estimated). A name that was evicted, or deleted below version 3, counts as new, so its first batches are not held.
+**Cost.** Two new fields in cluster version 3, and up to 4 MB of heap per node (estimated). A name that was evicted, or deleted below version 3, counts as new, so its first batches are not held.
 
 **Tests.** `NewReplicaTest.topicWithoutAPredecessorHoldsNoFirstBatch` fails without the fix. `recreatedTopicHoldsAFirstBatch` rules out the failed attempt. `TopicRecreationTest.recordsAPredecessorOnlyForTheNameOfADeletedTopic` covers the controller.

@@ -183,8 +183,10 @@ final class GroupCoordinator {
                 if (positions.size() >= maxCount) {
                     return;
                 }
-                positions.add(new GroupPosition(
-                        group.getId(), offset.partitionId(), offset.value().offset()));
+                long position = Boolean.TRUE.equals(offset.value().isFromPredecessor())
+                        ? 0
+                        : offset.value().offset();
+                positions.add(new GroupPosition(group.getId(), offset.partitionId(), position));
             }
         }
     }

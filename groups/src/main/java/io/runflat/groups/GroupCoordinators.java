@@ -6,6 +6,7 @@ import io.runflat.controller.client.ControllerChannel;
 import io.runflat.groups.LateCommitFilter.Write;
 import io.runflat.groups.LateCommitFilter.WriteKind;
 import io.runflat.groups.listing.GroupLister;
+import io.runflat.groups.logstart.LogStartLookup;
 import io.runflat.groups.model.CommitOrigin;
 import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.CoordinatorLookup;
@@ -47,6 +48,7 @@ public final class GroupCoordinators {
     private final OffsetsTopic offsetsTopic;
     private final GroupMemory memory;
     private final GroupLister lister;
+    private final LogStartLookup logStarts;
     private final List<ShardCoordinators> coordinatorsByShard = new ArrayList<>();
 
     private GroupCoordinators(
@@ -55,6 +57,7 @@ public final class GroupCoordinators {
         this.offsetsTopic = offsetsTopic;
         this.memory = new GroupMemory(config.memoryBytes());
         this.lister = new GroupLister(brokerId, shards, transport, this::listPartition, config.commitTimeoutMs());
+        this.logStarts = new LogStartLookup(brokerId, shards, transport);
     }
 
     /**
@@ -80,6 +83,7 @@ public final class GroupCoordinators {
             shard.getLoop().execute(coordinators::start);
         }
         result.lister.registerService();
+        result.logStarts.registerService();
         return result;
     }
 
@@ -153,6 +157,22 @@ public final class GroupCoordinators {
                 groupId,
                 coordinator -> coordinator.fetchOffsets(groupId, callback),
                 error -> callback.accept(GroupOffsets.createFailure(error)));
+    }
+
+    /**
+     * Like {@link #fetchOffsets}, but replaces each position in a deleted topic with the log start of its successor. A position
+     * stays unchanged if the partition's leader does not answer, because any other offset can be out of range.
+     */
+    public void fetchValidatedOffsets(String groupId, Consumer<GroupOffsets> callback) {
+        fetchOffsets(groupId, offsets -> {
+            if (offsets.predecessorPartitions().isEmpty()) {
+                callback.accept(offsets);
+            } else {
+                logStarts.findStartOffsets(
+                        offsets.predecessorPartitions(),
+                        startOffsets -> callback.accept(offsets.replaceOffsets(startOffsets)));
+            }
+        });
     }
 
     public void deleteOffsets(

@@ -37,6 +37,11 @@ final class FakeLog {
     private int forcedElectionEpoch = -1;
 
     FakeLog(SimulationScheduler scheduler) {
+        this(scheduler, 0);
+    }
+
+    FakeLog(SimulationScheduler scheduler, int leaderId) {
+        this.leader = leaderId;
         this.scheduler = scheduler;
     }
 

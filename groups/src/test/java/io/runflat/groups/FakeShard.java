@@ -9,15 +9,18 @@ import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** A broker with one shard and one replica. */
+/** A broker with one shard and one replica of the offsets topic. */
 final class FakeShard implements Shard, Shards {
     private final EventLoop loop;
     private final Partition replica;
     private final Supplier<ClusterImage> image;
+    final Map<PartitionId, Partition> dataReplicas = new HashMap<>();
     boolean isLeaseRenewed = true;
 
     FakeShard(EventLoop loop, Partition replica, Supplier<ClusterImage> image) {
@@ -53,7 +56,7 @@ final class FakeShard implements Shard, Shards {
 
     @Override
     public Partition findPartition(PartitionId partitionId) {
-        return replica.getId().equals(partitionId) ? replica : null;
+        return replica.getId().equals(partitionId) ? replica : dataReplicas.get(partitionId);
     }
 
     @Override

@@ -79,6 +79,7 @@ public final class GroupCluster {
 
     private final SortedMap<String, TopicId> topicIds = new TreeMap<>(Map.of("orders", ORDERS, "audit", AUDIT));
     private final Map<String, TopicCreation> topicCreations = new TreeMap<>();
+    private final Map<String, FakeLog> topicLogs = new TreeMap<>();
     private final List<GroupCoordinators> brokers = new ArrayList<>();
     private final Map<Integer, ClusterImage> frozenImages = new TreeMap<>();
     private final Set<Integer> fencedIds = new HashSet<>();
@@ -203,6 +204,17 @@ public final class GroupCluster {
     public void createTopic(String name, boolean hasPredecessor) {
         topicCreations.put(name, new TopicCreation(log.getInfo().leaderEpoch(), hasPredecessor));
         topicIds.put(name, TopicId.generate(scheduler.createRandom()));
+    }
+
+    /** Gives the topic its own leader, whose replica of partition 0 starts at {@code startOffset}. */
+    public void createLeaderReplica(String topicName, int leaderId, long startOffset) {
+        FakeLog topicLog = new FakeLog(scheduler, leaderId);
+        topicLog.startOffset = startOffset;
+        topicLogs.put(topicName, topicLog);
+        FakeShard shard = shards.get(leaderId);
+        shard.dataReplicas.put(
+                new PartitionId(Objects.requireNonNull(topicIds.get(topicName)), 0),
+                new FakeReplica(leaderId, topicLog, shard.getLoop()));
     }
 
     /** Raises the leader epoch of every partition, since they share the state of the offsets partition. */
@@ -365,7 +377,7 @@ public final class GroupCluster {
                         id,
                         name,
                         TopicConfig.DEFAULT,
-                        Collections.nCopies(2, log.getInfo()),
+                        Collections.nCopies(2, topicLogs.getOrDefault(name, log).getInfo()),
                         topicCreations.get(name))));
         if (offsetsTopicExists) {
             topicsByName.put(TopicInfo.OFFSETS_TOPIC_NAME, createOffsetsTopic());

@@ -226,7 +226,8 @@ public final class TopicControl {
             initialLeaderEpoch = Math.max(initialLeaderEpoch, partition.leaderEpoch() + 1);
         }
         LOG.info("Deleting topic {} with ID {}", topic.getName(), topicId);
-        writer.writeRecord(new MetadataRecord.InitialLeaderEpoch(initialLeaderEpoch, recordsPredecessors() ? topic.getName() : null));
+        writer.writeRecord(new MetadataRecord.InitialLeaderEpoch(
+                initialLeaderEpoch, recordsPredecessors() ? topic.getName() : null));
         writer.writeRecord(new MetadataRecord.TopicRemoval(topicId));
         tombstones.addTombstone(topic);
         return topic.getName();

@@ -42,7 +42,8 @@ public final class GroupStore {
     public GroupOffsets getOffsets(String groupId) {
         StoredGroup stored = findGroup(groupId);
         List<StoredOffset> snapshot = stored == null ? List.of() : stored.getOffsetSnapshot();
-        return new GroupOffsets(GroupError.NONE, snapshot.size(), () -> {
+        List<PartitionId> predecessorPartitions = stored == null ? List.of() : stored.getPredecessorPartitions();
+        return new GroupOffsets(GroupError.NONE, snapshot.size(), predecessorPartitions, () -> {
             SortedMap<PartitionId, CommittedOffset> offsets = new TreeMap<>();
             snapshot.forEach(offset -> offsets.put(offset.partitionId(), offset.value()));
             return offsets;

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The committed state of one group. Only log replay changes it. */
@@ -25,6 +26,7 @@ public final class StoredGroup {
     private Membership membership;
     private long heapBytes;
     private @Nullable List<StoredOffset> offsetSnapshot;
+    private @Nullable List<PartitionId> predecessorPartitions;
 
     StoredGroup(String groupId) {
         membership = createInitialMembership(groupId);
@@ -54,6 +56,17 @@ public final class StoredGroup {
             offsetSnapshot = List.copyOf(offsets.values());
         }
         return offsetSnapshot;
+    }
+
+    /** Returns an immutable list of the partitions whose offset is a position in a deleted topic of the same name. */
+    List<PartitionId> getPredecessorPartitions() {
+        if (predecessorPartitions == null) {
+            predecessorPartitions = offsets.values().stream()
+                    .filter(offset -> Boolean.TRUE.equals(offset.value().isFromPredecessor()))
+                    .map(StoredOffset::partitionId)
+                    .collect(Collectors.toUnmodifiableList());
+        }
+        return predecessorPartitions;
     }
 
     public boolean hasOffset(PartitionId partitionId) {
@@ -115,6 +128,7 @@ public final class StoredGroup {
 
     void commitOffsets(OffsetCommit commit) {
         offsetSnapshot = null;
+        predecessorPartitions = null;
         for (StoredOffset offset : commit.offsets()) {
             StoredOffset previous = offsets.put(offset.partitionId(), offset);
             heapBytes += HeapEstimates.estimateOffset(offset) - HeapEstimates.estimateOffset(previous);
@@ -136,6 +150,7 @@ public final class StoredGroup {
 
     private void removeOffset(PartitionId partitionId) {
         offsetSnapshot = null;
+        predecessorPartitions = null;
         heapBytes -= HeapEstimates.estimateOffset(offsets.remove(partitionId));
     }
 }

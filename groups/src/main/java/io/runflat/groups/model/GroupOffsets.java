@@ -2,18 +2,37 @@ package io.runflat.groups.model;
 
 import io.runflat.common.PartitionId;
 import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Supplier;
 
 /**
  * All committed offsets of a group. They may include those of deleted topics.
  *
+ * @param predecessorPartitions the partitions whose offset is a position in a deleted topic of the same name
  * @param mapFactory builds the map from an immutable snapshot, so that a large one is not built on the coordinator's loop
  */
 public record GroupOffsets(
-        GroupError error, int offsetCount, Supplier<SortedMap<PartitionId, CommittedOffset>> mapFactory) {
+        GroupError error,
+        int offsetCount,
+        List<PartitionId> predecessorPartitions,
+        Supplier<SortedMap<PartitionId, CommittedOffset>> mapFactory) {
     public static GroupOffsets createFailure(GroupError error) {
-        return new GroupOffsets(error, 0, Collections::emptySortedMap);
+        return new GroupOffsets(error, 0, List.of(), Collections::emptySortedMap);
+    }
+
+    /** Returns a copy with the offsets in {@code replacements}, which keep their metadata and have no leader epoch. */
+    public GroupOffsets replaceOffsets(Map<PartitionId, Long> replacements) {
+        List<PartitionId> remaining = predecessorPartitions.stream()
+                .filter(id -> !replacements.containsKey(id))
+                .toList();
+        return new GroupOffsets(error, offsetCount, remaining, () -> {
+            SortedMap<PartitionId, CommittedOffset> result = offsets();
+            replacements.forEach((id, offset) -> result.computeIfPresent(
+                    id, (_, committed) -> new CommittedOffset(offset, -1, committed.metadata())));
+            return result;
+        });
     }
 
     /** Builds a new map, on any thread. */

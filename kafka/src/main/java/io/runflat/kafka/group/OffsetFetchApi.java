@@ -72,7 +72,13 @@ final class OffsetFetchApi implements ApiFamily {
                 groups.keySet(),
                 new MultiGroupRequest.Call<GroupOffsets>(
                         AclOperation.DESCRIBE,
-                        (groupId, callback) -> coordinators.fetchOffsets(groupId, callback),
+                        (groupId, callback) -> {
+                            if (isValidatingConsumer(request, Objects.requireNonNull(groups.get(groupId)), context)) {
+                                coordinators.fetchOffsets(groupId, callback);
+                            } else {
+                                coordinators.fetchValidatedOffsets(groupId, callback);
+                            }
+                        },
                         GroupOffsets::offsetCount,
                         GroupOffsets::createFailure),
                 results -> {
@@ -81,9 +87,7 @@ final class OffsetFetchApi implements ApiFamily {
                             Objects.requireNonNull(groups.get(groupId)),
                             context,
                             getErrorCode(result),
-                            context.getClientSoftware().validatesCommittedOffsets()
-                                    ? result.offsets()
-                                    : resetPredecessorOffsets(result.offsets()))));
+                            result.offsets())));
                     return new OffsetFetchResponse.Builder(responses)
                             .build(version)
                             .data();
@@ -91,16 +95,14 @@ final class OffsetFetchApi implements ApiFamily {
     }
 
     /**
-     * Replaces each position in a deleted topic with offset 0 of its successor. A client that validates leader epochs needs the
-     * committed position instead: it then seeks to the log start, whereas offset 0 can be out of range.
+     * Returns whether the client detects a position in a deleted topic itself, and applies its reset policy. An admin client
+     * validates nothing. Unlike a consumer, it by default names no topics and does not require stable offsets.
      */
-    private static Map<PartitionId, CommittedOffset> resetPredecessorOffsets(
-            Map<PartitionId, CommittedOffset> offsets) {
-        Map<PartitionId, CommittedOffset> result = new LinkedHashMap<>(offsets);
-        result.replaceAll((_, offset) -> Boolean.TRUE.equals(offset.isFromPredecessor())
-                ? new CommittedOffset(0, -1, offset.metadata())
-                : offset);
-        return result;
+    private static boolean isValidatingConsumer(
+            OffsetFetchRequestData request, OffsetFetchRequestGroup group, RequestContext context) {
+        return context.getClientSoftware().validatesCommittedOffsets()
+                && request.requireStable()
+                && group.topics() != null;
     }
 
     private static OffsetFetchRequestGroup convertToGroup(OffsetFetchRequestData request) {

@@ -70,7 +70,7 @@ public enum ClientSoftware {
         return this == JAVA || this == LIBRDKAFKA;
     }
 
-    /** Returns whether the client checks a fetched offset's leader epoch for a truncation before it resumes there. */
+    /** Returns whether the library's consumer checks a fetched offset's leader epoch for a truncation before it resumes there. */
     public boolean validatesCommittedOffsets() {
         return this == JAVA;
     }

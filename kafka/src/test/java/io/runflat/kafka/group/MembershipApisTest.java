@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.runflat.groups.GroupCluster;
 import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.GroupPosition;
 import io.runflat.kafka.protocol.ClientSoftware;
 import java.util.Collections;
 import java.util.List;
@@ -43,6 +44,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A parameter is a JoinGroup version. The other APIs use the same version or their highest, so all are covered. */
 class MembershipApisTest {
@@ -174,11 +176,71 @@ class MembershipApisTest {
     })
     void membersPositionInADeletedTopicIsServedOnlyToClientsThatValidateIt(
             ClientSoftware software, int leaderEpoch, boolean hasPredecessor, String expectedPosition) {
+        commitAfterCreation(software, leaderEpoch, hasPredecessor);
+
+        assertThat(fetchPosition(ClientSoftware.JAVA)).isEqualTo("42:" + leaderEpoch);
+        assertThat(fetchPosition(ClientSoftware.LIBRDKAFKA)).isEqualTo(expectedPosition);
+        assertThat(fetchPosition(ClientSoftware.OTHER)).isEqualTo(expectedPosition);
+    }
+
+    /** Broker 0 is the coordinator. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void positionInADeletedTopicIsReplacedWithTheLeadersLogStart(int leaderId) {
+        commitAfterCreation(ClientSoftware.LIBRDKAFKA, 7, /* hasPredecessor= */ true);
+        cluster.createLeaderReplica("orders", leaderId, 10);
+
+        assertThat(fetchPosition(ClientSoftware.LIBRDKAFKA)).isEqualTo("10:-1");
+    }
+
+    @Test
+    void positionInADeletedTopicIsUnchangedIfTheLeaderIsUnreachable() {
+        commitWithUnreachableLeader();
+
+        assertThat(fetchPosition(ClientSoftware.LIBRDKAFKA)).isEqualTo("42:7");
+    }
+
+    @Test
+    @ExpectedToFail(value = "unvalidated-position-in-deleted-topic", withExceptions = AssertionError.class)
+    void positionInADeletedTopicIsNeverServedUnvalidated() {
+        commitWithUnreachableLeader();
+
+        assertThat(fetchPosition(ClientSoftware.LIBRDKAFKA)).isEqualTo("10:-1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false"})
+    void javaAdminClientFetchesTheLogStartForAPositionInADeletedTopic(boolean namesTopics, boolean requireStable) {
+        commitAfterCreation(ClientSoftware.JAVA, 7, /* hasPredecessor= */ true);
+        cluster.createLeaderReplica("orders", 1, 10);
+
+        assertThat(fetchPosition(ClientSoftware.JAVA, namesTopics, requireStable))
+                .isEqualTo("10:-1");
+    }
+
+    @Test
+    void metricOfAPositionInADeletedTopicIsZero() {
+        commitAfterCreation(ClientSoftware.JAVA, 7, /* hasPredecessor= */ true);
+
+        assertThat(cluster.getBroker(0)
+                        .listPositions(cluster.getShards(0).getShards().getFirst(), 10))
+                .extracting(GroupPosition::offset)
+                .containsExactly(0L);
+    }
+
+    private void commitWithUnreachableLeader() {
+        commitAfterCreation(ClientSoftware.LIBRDKAFKA, 7, /* hasPredecessor= */ true);
+        cluster.createLeaderReplica("orders", 1, 10);
+        cluster.blockLink(0, 1);
+    }
+
+    private void commitAfterCreation(ClientSoftware software, int leaderEpoch, boolean hasPredecessor) {
         client.software = software;
         cluster.raiseLeaderEpochTo(8);
         String memberId = joinGroup(createJoin(), 3).memberId();
         syncGroup(memberId, 3);
         cluster.createTopic("orders", hasPredecessor);
+        cluster.createLeaderReplica("orders", 0, 0);
         var partition =
                 new OffsetCommitRequestPartition().setCommittedOffset(42).setCommittedLeaderEpoch(leaderEpoch);
         var request = new OffsetCommitRequestData()
@@ -189,16 +251,23 @@ class MembershipApisTest {
                         List.of(new OffsetCommitRequestTopic().setName("orders").setPartitions(List.of(partition))));
 
         client.sendRequest(request, 9, OffsetCommitResponseData.class);
+    }
 
-        assertThat(fetchPosition(ClientSoftware.JAVA)).isEqualTo("42:" + leaderEpoch);
-        assertThat(fetchPosition(ClientSoftware.LIBRDKAFKA)).isEqualTo(expectedPosition);
-        assertThat(fetchPosition(ClientSoftware.OTHER)).isEqualTo(expectedPosition);
+    /** Sends a consumer's request. */
+    private String fetchPosition(ClientSoftware software) {
+        return fetchPosition(software, /* namesTopics= */ true, /* requireStable= */ true);
     }
 
     /** Returns the group's only offset and its leader epoch. */
-    private String fetchPosition(ClientSoftware software) {
+    private String fetchPosition(ClientSoftware software, boolean namesTopics, boolean requireStable) {
         client.software = software;
-        var request = new OffsetFetchRequestData().setGroupId(GROUP_ID).setTopics(null);
+        var topic = new OffsetFetchRequestData.OffsetFetchRequestTopic()
+                .setName("orders")
+                .setPartitionIndexes(List.of(0));
+        var request = new OffsetFetchRequestData()
+                .setGroupId(GROUP_ID)
+                .setTopics(namesTopics ? List.of(topic) : null)
+                .setRequireStable(requireStable);
         var partition = client.sendRequest(request, 7, OffsetFetchResponseData.class)
                 .topics()
                 .getFirst()
