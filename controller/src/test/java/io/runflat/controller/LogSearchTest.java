@@ -17,6 +17,7 @@ import io.runflat.controller.protocol.ReportPositionsRequest;
 import io.runflat.metadata.AwaitedReplicas;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.storage.EpochMarker;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -294,6 +295,56 @@ class LogSearchTest {
 
         assertThat(cluster.getPartition(partitionId).targetReplicas()).containsExactly(4, 1);
         assertThat(cluster.getPartition(partitionId).replicas()).contains(3);
+    }
+
+    /** Controllers that continued from an old disk elected broker 1, whose log a lost reassignment had deleted. */
+    @Test
+    void logWithRecordsWinsOverAnEmptyLogWithAHigherEpoch() {
+        int highestEpoch = 5 << 20;
+        reportLog(partitionId, 1, new LogPosition(highestEpoch, 0));
+        reportLog(partitionId, 3, new LogPosition(1, 6_000));
+        reportLog(partitionId, 4, new LogPosition(0, 7_000));
+        completeSearch(1, 2, 3, 4);
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(3);
+        assertThat(cluster.getPartition(partitionId).leaderEpoch()).isGreaterThan(highestEpoch);
+    }
+
+    @Test
+    void logWinsOverItsPrefixWithAHigherEpoch() {
+        EpochMarker commonMarker = new EpochMarker(0, 0, 7);
+        reportMarkers(1, new LogPosition(3, 100), 0, commonMarker);
+        reportMarkers(2, new LogPosition(1, 6_000), 0, commonMarker, new EpochMarker(1, 100, 8));
+        completeSearch(1, 2, 3, 4);
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
+    }
+
+    @Test
+    void longerLogLosesIfItDivergesOrMissedADeletion() {
+        reportMarkers(1, new LogPosition(3, 100), 60, new EpochMarker(1, 50, 8));
+        reportMarkers(2, new LogPosition(0, 200), 60, new EpochMarker(0, 0, 7));
+        reportMarkers(3, new LogPosition(1, 200), 60, new EpochMarker(1, 50, 9));
+        reportMarkers(4, new LogPosition(1, 200), 50, new EpochMarker(1, 50, 8));
+        completeSearch(1, 2, 3, 4);
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(1);
+    }
+
+    private void reportMarkers(int brokerId, LogPosition position, long logStartOffset, EpochMarker... markers) {
+        TestBroker broker = cluster.getBroker(brokerId);
+        var answer = new ReportPositionsRequest.Answer(
+                partitionId,
+                cluster.getPartition(partitionId).leaderEpoch(),
+                broker.directory.id,
+                position,
+                logStartOffset,
+                null,
+                null,
+                null,
+                null,
+                List.of(markers));
+        cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer)));
     }
 
     private void restartWithKnownBrokers(int brokerId, Integer... knownBrokerIds) {

@@ -384,7 +384,8 @@ class RecoveryElectionTest {
                 !missingRanges.isEmpty(),
                 missingRanges,
                 discardedFrame,
-                waitedMs);
+                waitedMs,
+                null);
         cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer)));
     }
 

@@ -204,6 +204,7 @@ class SlotSafetyTest extends SubstituteFixture {
                 incomplete,
                 null,
                 null,
+                null,
                 null);
         cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer)));
     }

@@ -168,6 +168,26 @@ class RetainedLogTest {
         assertThat(cluster.getBroker(2).directory.getQuarantinedFileCount()).isZero();
     }
 
+    @Test
+    void followerWithAHigherEpochAndNoFurtherRecordsCopiesTheWinner() {
+        TestBroker third = cluster.getBroker(3);
+        cluster.commitValues(1);
+        cluster.replicas.forEach(cluster::waitForCatchUp);
+        cluster.electLeader(1, List.of(1, 2), 1, 2);
+        cluster.commitValues(10, 11);
+        cluster.electLeader(3, List.of(3), 3);
+        cluster.waitUntil(() -> third.getLog().getEndEpoch() == 2);
+
+        startLogSearch();
+        List<EpochMarker> markers = findLastReport(1).answers().getFirst().markers();
+        assertThat(markers).map(EpochMarker::epoch).containsExactly(0, 1);
+        assertThat(findLastReport(3).answers().getFirst().markers()).containsExactly(markers.getFirst());
+        electAndAdmitThird(1);
+
+        assertThat(third.readCommitted()).containsExactly(1L, 10L, 11L);
+        assertThat(third.directory.getQuarantinedFileCount()).isZero();
+    }
+
     /** The markers have passed through replication and checkpoints, and the discarded log is the longer one. */
     @Test
     void followersOfTwoHistoriesAgreeAfterCheckpoints() {

@@ -4,6 +4,7 @@ import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.codec.WireTag;
+import io.runflat.storage.EpochMarker;
 import io.runflat.storage.OffsetRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public record ReportPositionsRequest(
      * @param missingRanges cover the offsets that the log cannot read; null from a broker of version 1 or 2
      * @param discardedFrame whether the directory's recovery discarded a WAL frame that may have been durable
      * @param waitedMs for how long this incarnation has answered the election
+     * @param markers those of the log's last epochs that start below its end offset; null outside a log search
      */
     public record Answer(
             PartitionId partitionId,
@@ -48,14 +50,15 @@ public record ReportPositionsRequest(
             @Nullable Boolean incomplete,
             @Nullable List<OffsetRange> missingRanges,
             @Nullable Boolean discardedFrame,
-            @Nullable Long waitedMs) {
+            @Nullable Long waitedMs,
+            @Nullable List<EpochMarker> markers) {
         public Answer(
                 PartitionId partitionId,
                 int leaderEpoch,
                 DirectoryId directoryId,
                 LogPosition position,
                 @Nullable Long logStartOffset) {
-            this(partitionId, leaderEpoch, directoryId, position, logStartOffset, null, null, null, null);
+            this(partitionId, leaderEpoch, directoryId, position, logStartOffset, null, null, null, null, null);
         }
     }
 

@@ -17,6 +17,7 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
+import io.runflat.storage.EpochMarker;
 import io.runflat.storage.OffsetRange;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -78,7 +79,24 @@ public final class RecoveryElections {
             boolean intact,
             ReplicaCondition condition,
             @Nullable List<OffsetRange> missingRanges,
-            long waitedMs) {}
+            long waitedMs,
+            List<EpochMarker> markers) {
+        /** Returns whether this log continues after the last record of {@code other}, and has applied its deletions. */
+        boolean extendsLog(Candidate other) {
+            long endOffset = other.position.offset();
+            EpochMarker marker = other.findMarkerBelow(endOffset);
+            return position.offset() > endOffset
+                    && logStartOffset >= other.logStartOffset
+                    && (endOffset == 0 || (marker != null && marker.equals(findMarkerBelow(endOffset))));
+        }
+
+        private @Nullable EpochMarker findMarkerBelow(long offset) {
+            return markers.reversed().stream()
+                    .filter(marker -> marker.offset() < offset)
+                    .findFirst()
+                    .orElse(null);
+        }
+    }
 
     private static final class Election {
         private final int leaderEpoch;
@@ -300,7 +318,8 @@ public final class RecoveryElections {
                             intact,
                             condition,
                             answer.missingRanges(),
-                            Objects.requireNonNullElse(answer.waitedMs(), 0L)));
+                            Objects.requireNonNullElse(answer.waitedMs(), 0L),
+                            Objects.requireNonNullElse(answer.markers(), List.of())));
                 }
             }
         }
@@ -333,12 +352,27 @@ public final class RecoveryElections {
      * every log was read from its disk and is retained.
      */
     private static Candidate chooseWinner(PartitionInfo partition, List<Candidate> candidates) {
-        boolean requiresIntact = !partition.isSearchingLogs() && hasQuorum(partition, candidates);
+        if (partition.isSearchingLogs()) {
+            return chooseSearchWinner(candidates);
+        }
+        boolean requiresIntact = hasQuorum(partition, candidates);
         return Collections.max(
                 candidates.stream()
                         .filter(candidate -> candidate.intact() || !requiresIntact)
                         .toList(),
                 CANDIDATE_ORDER);
+    }
+
+    /**
+     * Controllers that continued from an old disk may have elected an outdated replica, whose epoch marker then outranks
+     * acknowledged records. A log that extends the highest one discards only such markers, so it wins instead.
+     */
+    private static Candidate chooseSearchWinner(List<Candidate> candidates) {
+        Candidate highest = Collections.max(candidates, CANDIDATE_ORDER);
+        List<Candidate> extensions = candidates.stream()
+                .filter(candidate -> candidate.extendsLog(highest))
+                .toList();
+        return extensions.isEmpty() ? highest : chooseSearchWinner(extensions);
     }
 
     private static boolean hasQuorum(PartitionInfo partition, List<Candidate> candidates) {
@@ -415,7 +449,9 @@ public final class RecoveryElections {
                     .filter(Candidate::intact)
                     .forEach(candidate -> change.setDirectoryId(candidate.brokerId(), DirectoryId.REVOKED));
             // Clients may have seen later epochs than any log has, and ignore metadata with a lower one.
-            change.skipEpochsThrough(winner.position().epoch() + PartitionChange.LOST_EPOCH_MARGIN);
+            int highestEpoch =
+                    Collections.max(candidates, CANDIDATE_ORDER).position().epoch();
+            change.skipEpochsThrough(highestEpoch + PartitionChange.LOST_EPOCH_MARGIN);
         }
         change.setDirectoryId(winner.brokerId(), winner.directoryId());
         change.setComplete(winner.brokerId(), winner.complete());

@@ -13,6 +13,7 @@ import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.state.Ticker;
 import io.runflat.replication.state.UnreadableRanges;
+import io.runflat.storage.EpochMarker;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import java.util.ArrayList;
@@ -32,6 +33,8 @@ final class PositionReporter {
 
     /** Bounds an answer. The last range then covers all later ones. */
     private static final int MAX_MISSING_RANGE_COUNT = 16;
+
+    private static final int MAX_MARKER_COUNT = 32;
 
     private record ElectionId(PartitionId partitionId, int leaderEpoch) {}
 
@@ -134,7 +137,14 @@ final class PositionReporter {
                 !replica.isComplete(),
                 listMissingRanges(replica.getLog()),
                 replica.getDirectory().hasDiscardedFrame(),
-                shard.getTimeMs() - startTimeMs);
+                shard.getTimeMs() - startTimeMs,
+                replica.getInfo().isSearchingLogs() ? listLastMarkers(replica.getLog()) : null);
+    }
+
+    private static List<EpochMarker> listLastMarkers(PartitionLog log) {
+        List<EpochMarker> markers =
+                log.getEndOffset() == 0 ? List.of() : log.listMarkers(new OffsetRange(0, log.getEndOffset()));
+        return markers.subList(Math.max(0, markers.size() - MAX_MARKER_COUNT), markers.size());
     }
 
     private static List<OffsetRange> listMissingRanges(PartitionLog log) {
