@@ -12,8 +12,11 @@ DeleteRecords and pipelined DeleteGroups lost later records and commits in the s
 **A second cause.** With that fix, 5 commits were still lost in 60 rounds of about 300. A clock reading can lower the cluster time by milliseconds, so a commit's stamp fell outside the interval that `LastWriters` had for it, and counted as the deleting connection's own.
 A temporary log line showed such falls. The interval now covers both directions, and 60 more rounds lost none.
 
+**A variant.** A tester of the fix pipelined 880 KB of alterations, with no fault. A short read that ended between requests, or inside a TLS record, ended the backlog while the rest waited in the client's send buffer.
+A backlog of 32 KiB or more now continues through each delay that directly follows it.
+
 **Tests.** `AdminTest.inputOfAPauseKeepsItsAgeUntilTheSocketIsDrained`, `SocketBacklogTest` and `LastWritersTest`. Two mutations remove the fixes.
 
-**Cost.** A new request that joins a backlog counts as old as the pause, so a conflicting change can fail it retriably. The backlog ends after 16 MiB.
+**Cost.** A new request that joins a backlog counts as old as the pause, so a conflicting change can fail it retriably. That tester showed it for a commit of 140 KB that was sent just before the resume. The backlog ends after 16 MiB.
 
 **Left.** Whole requests that wait in the client's send buffer, and arrive a round trip after the socket was drained, are [delayed by the network](bug-retransmitted-admin-request.md).

@@ -11,6 +11,9 @@ final class SocketBacklog {
     /** Exceeds Linux's default limits of both socket buffers together. It ends the backlog of a client that keeps its socket full. */
     static final int MAX_BYTES = 16 << 20;
 
+    /** Half of Linux's initial receive window. Behind a larger backlog, more input may have waited in the client's send buffer. */
+    private static final int MIN_WINDOW_BYTES = 32 << 10;
+
     /** A shorter suspension of reads is not reported as a delay. */
     private static final long MAX_READ_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(ClientActivity.MAX_READ_DELAY_MS);
 
@@ -28,8 +31,9 @@ final class SocketBacklog {
      * @param continuesFrame whether the previous input ended inside a request, whose rest may have waited for the receive window
      */
     void recordRead(long nowNanos, long delayNanos, int byteCount, boolean isBufferFull, boolean continuesFrame) {
-        boolean followsFullBuffer = lastBufferFull && nowNanos - delayNanos - lastReadNanos <= MAX_READ_GAP_NANOS;
-        if (!active || !(followsFullBuffer || continuesFrame) || readByteCount >= MAX_BYTES) {
+        boolean mayHaveLeftInput = lastBufferFull || (delayNanos > 0 && readByteCount >= MIN_WINDOW_BYTES);
+        boolean continuesInput = mayHaveLeftInput && nowNanos - delayNanos - lastReadNanos <= MAX_READ_GAP_NANOS;
+        if (!active || !(continuesInput || continuesFrame) || readByteCount >= MAX_BYTES) {
             active = delayNanos > 0;
             startNanos = nowNanos - delayNanos;
             firstReadNanos = nowNanos;

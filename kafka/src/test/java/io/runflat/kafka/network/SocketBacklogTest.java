@@ -3,6 +3,8 @@ package io.runflat.kafka.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class SocketBacklogTest {
     private final SocketBacklog backlog = new SocketBacklog();
@@ -15,6 +17,16 @@ final class SocketBacklogTest {
 
         backlog.recordRead(1_002, 0, 1, true, true);
         assertThat(backlog.getDelayNanos(1_002)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100000, 900, 1900", "100000, 0, 0", "1000, 900, 900"})
+    void backlogThatMayHaveFilledTheWindowContinuesThroughTheNextDelay(
+            int byteCount, long delayNanos, long expectedNanos) {
+        backlog.recordRead(1_000, 900, byteCount, false, false);
+        backlog.recordRead(2_000, delayNanos, 1, false, false);
+
+        assertThat(backlog.getDelayNanos(2_000)).isEqualTo(expectedNanos);
     }
 
     @Test
