@@ -224,3 +224,12 @@ A model that did not write these changes read them.
 
 The set-up of `EmptiedSegmentsIT` failed once on an idle machine. The first pass omitted the newest 500 segments, so a second one merged the emptied segments that the test needs.
 It now waits for their write times before it enables compaction. Its assertions are unchanged. A model that did not write the change read it, and found it as strict.
+
+## Recreated topics, relayed listings and gap batches
+
+Testers (models) who did not write these changes read them, and did not run them.
+
+- `ListingCoverageTest` blocks one more link in two failure cases, because a query can now be relayed. Their assertions are unchanged. `NewReplicaTest` and `MetadataStateTest` are stricter.
+- `EntryBatchesTest` is slightly weaker: it only decodes the bytes of version 1, so it no longer shows that an earlier release reads new entries. `RollingUpgradeIT` has such readers.
+- `RetentionTest.replayedRecordsDoNotDelaySizeRetention` requires the same log start 100 s earlier, and no longer requires the delay.
+- The simulator's `RetentionChecker` is looser by the gap batches, like the rule that it checks. It measures them with the product's function, and does not bound them.

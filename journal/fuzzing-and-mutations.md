@@ -75,4 +75,6 @@ A run of all 205 mutations on `8efd3160`, without simulator seeds, left three un
 |---|---|---|
 | `recovery-whole-slot` | The unlimited recovery wait | A new test configures the timeout |
 | `clock-lower-bound` | Presumably `isRetainedBeforeStep`, which takes the wrong clock for a step; not traced | A new test checks the cutoff itself |
-| `segment-header` | A second call of the header check, for each index interval | The mutation now removes the check in both places |
+| `segment-header` | A second call of the header check, for each index interval | The mutation now removes the check everywhere |
+
+A model that did not write the change found the last one less strict: no test detects the removal of only the call that `SegmentCopier` reaches. The copier uses only references, which are verified against the segment's ID.

@@ -9,6 +9,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.StorageConfig;
 import io.runflat.storage.WorkClass;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -503,6 +504,44 @@ class RetentionTest {
 
         // retention.ms has expired the first 400 offsets.
         assertThat(second.getLog().getStartOffset()).isBetween(680L, 701L);
+    }
+
+    @Test
+    void measurementThatEndedAtACorruptRangeIsRepeatedAfterItsRepair() throws IOException {
+        writeWithoutCompaction(IntStream.range(0, 400));
+        configureTopic(Map.of(
+                "cleanup.policy", "compact,delete",
+                "segment.bytes", "4096",
+                "min.compaction.lag.ms", "1000000",
+                "retention.bytes", "20000"));
+        cluster.scheduler.runForMs(1_000_000);
+        cluster.commitValues(encodeRecord(400, 0));
+        for (TestBroker broker : replicas) {
+            broker.crash();
+            broker.start();
+        }
+        cluster.electLeader(2, List.of(1, 2, 3));
+        second.compactionLoop.setLatencyNanos(1_000_000_000L, 1_000_000_000L);
+        second.renewsLease = true;
+        cluster.scheduler.runForMs(10_000);
+        second.compactionLoop.setLatencyNanos(1_000, 1_000);
+        String infix = "_" + second.getLog().getRanges().findRangeStart(360) + "_";
+        second.fileSystem.corruptByte(
+                second.fileSystem.listFiles().stream()
+                        .filter(file -> file.toString().endsWith(".log")
+                                && file.toString().contains(infix))
+                        .findFirst()
+                        .orElseThrow(),
+                500);
+        cluster.waitUntil(() -> second.getLog().getDamage().findCorruptRange(0) != null);
+        cluster.isolate(2);
+        cluster.scheduler.runForMs(20_000);
+        assertThat(second.getLog().getDamage().findCorruptRange(0)).isNotNull();
+
+        cluster.network.unblockAllLinks();
+        cluster.scheduler.runForMs(60_000);
+
+        assertThat(second.getLog().getStartOffset()).isBetween(240L, 301L);
     }
 
     @Test

@@ -24,11 +24,13 @@ final class BacklogMeasurement {
     }
 
     private final PartitionLog log;
-    private final long firstOffset;
     private final long endOffset;
 
     /** Newest first, except for the two parts of a range in which a window ends. */
     private final List<OffsetRange> unmeasuredRanges;
+
+    /** Rises if a range below it becomes unreadable. */
+    private long firstOffset;
 
     private long measuredStartOffset;
     private long measuredBytes;
@@ -61,6 +63,7 @@ final class BacklogMeasurement {
     void measureWindow(
             List<HeldRange> ranges, KeyWindow keys, ChunkProcessor processor, long limitBytes, LongConsumer callback) {
         long minOffset = findContiguousStartOffset(ranges);
+        firstOffset = Math.max(firstOffset, minOffset);
         unmeasuredRanges.removeIf(range -> range.startOffset() < minOffset || isAtLogStart(range));
         OptionalLong result = findResult(limitBytes);
         if (result.isPresent()) {
