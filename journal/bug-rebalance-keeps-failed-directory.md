@@ -11,5 +11,8 @@ Its healthy directories receive other partitions.
 **Tests.** In `ReassignmentPlannerTest`: `repeatedRebalanceRedirectsAMoveFromOneUnwritableDirectoryOfTwo` and `repeatedDrainRedirectsAMoveFromOneUnwritableDirectoryOfTwo`.
 On real processes, the repeated rebalance completes with a failed directory and with a full one.
 
-**Cost.** As with a lost broker, the redirection can add a rack conflict. If too few other partitions exist, the broker stays below the mean until the next
-rebalance: with 8 partitions and a full directory, that one copied one more replica.
+**Cost.** As with a lost broker, the redirection can add a rack conflict.
+
+**Remaining imbalance.** If too few other partitions existed, the broker stayed below the mean: with 8 partitions and a full directory, the next rebalance copied
+one more replica. After a redirection, `MoveExecutor` now plans once more when all moves have completed. It does so only once, since a directory that is too
+small would fill again. `MoveRedirectionTest.rebalanceEndsBalancedAfterARedirectionFromOneFullDirectoryOfTwo` covers it. On real processes, that case now ends with 6 replicas per broker.

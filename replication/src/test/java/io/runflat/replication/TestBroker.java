@@ -59,6 +59,7 @@ final class TestBroker {
     DataDirectory directory;
     boolean hasSecondDirectory;
     DataDirectory secondDirectory;
+    Map<Path, Long> maxUsableBytesByPath = Map.of();
     long epoch;
     boolean fenced;
 
@@ -177,6 +178,12 @@ final class TestBroker {
                             throw new AccessDeniedException(file.toString());
                         }
                         return super.openFile(file, mode);
+                    }
+
+                    @Override
+                    public long getUsableBytes(Path file) throws IOException {
+                        return Math.min(
+                                super.getUsableBytes(file), maxUsableBytesByPath.getOrDefault(file, Long.MAX_VALUE));
                     }
                 },
                 List.of(shardLoop),

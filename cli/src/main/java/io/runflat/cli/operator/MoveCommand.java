@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -93,16 +94,19 @@ abstract class MoveCommand extends OperatorCommand {
                     spec.commandLine(), "--max-moves-per-broker is " + maxMovesPerBroker + "; expected at least 1");
         }
         try (ClusterConnection cluster = connection.openConnection()) {
-            Set<Integer> expectedBrokerIds = ReassignmentPlanner.findExpectedBrokerIds(
-                    cluster.readState().image());
+            SpareSpaceMonitor spaceMonitor = new SpareSpaceMonitor(cluster::readBrokerStatuses);
+            Supplier<ClusterState> stateReader = () -> spaceMonitor.markFullDirectories(cluster.readState());
+            Set<Integer> expectedBrokerIds =
+                    ReassignmentPlanner.findExpectedBrokerIds(stateReader.get().image());
             Function<ClusterState, List<Move>> planner = state -> planMoves(state, expectedBrokerIds);
-            List<Move> moves = readPlan(cluster, planner);
+            List<Move> moves = readPlan(stateReader.get(), planner);
             boolean isComplete = moves.isEmpty();
             if (!isDryRun) {
                 prepareCluster(cluster);
                 MoveExecutor executor = new MoveExecutor(
-                        cluster,
-                        readPlan(cluster, planner),
+                        stateReader,
+                        cluster::sendRequest,
+                        readPlan(stateReader.get(), planner),
                         planner,
                         maxMovesPerBroker,
                         this::isUnfinished,
@@ -118,9 +122,9 @@ abstract class MoveCommand extends OperatorCommand {
         }
     }
 
-    private static List<Move> readPlan(ClusterConnection cluster, Function<ClusterState, List<Move>> planner) {
+    private static List<Move> readPlan(ClusterState state, Function<ClusterState, List<Move>> planner) {
         try {
-            return planner.apply(cluster.readState());
+            return planner.apply(state);
         } catch (IllegalArgumentException e) {
             throw new CommandException(String.valueOf(e.getMessage()), e);
         }

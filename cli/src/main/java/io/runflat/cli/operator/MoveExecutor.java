@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -36,7 +37,8 @@ final class MoveExecutor {
     private static final Set<ControllerError> TRANSIENT_ERRORS = EnumSet.of(
             ControllerError.TIMED_OUT, ControllerError.THROTTLING_QUOTA_EXCEEDED, ControllerError.UNKNOWN_TOPIC_ID);
 
-    private final ClusterConnection cluster;
+    private final Supplier<ClusterState> stateReader;
+    private final Function<AlterReassignmentsRequest, Outcome.Response> requestSender;
     private final List<Move> pendingMoves = new ArrayList<>();
     private final Map<PartitionId, Move> firstPlannedMoves = new HashMap<>();
     private final Function<ClusterState, List<Move>> planner;
@@ -44,15 +46,18 @@ final class MoveExecutor {
     private final Predicate<NamedPartition> isUnfinished;
     private final Consumer<String> progress;
     private String planningError = "";
+    private boolean hasRedirectedMove;
 
     MoveExecutor(
-            ClusterConnection cluster,
+            Supplier<ClusterState> stateReader,
+            Function<AlterReassignmentsRequest, Outcome.Response> requestSender,
             List<Move> moves,
             Function<ClusterState, List<Move>> planner,
             int maxMovesPerBroker,
             Predicate<NamedPartition> isUnfinished,
             Consumer<String> progress) {
-        this.cluster = cluster;
+        this.stateReader = stateReader;
+        this.requestSender = requestSender;
         this.planner = planner;
         this.maxMovesPerBroker = maxMovesPerBroker;
         this.isUnfinished = isUnfinished;
@@ -65,12 +70,18 @@ final class MoveExecutor {
         long startNanos = System.nanoTime();
         long nextProgressNanos = 0;
         long plannedVersion = -1;
+        Map<Integer, BrokerInfo> plannedBrokers = Map.of();
+        boolean isSecondPass = false;
         while (true) {
-            ClusterState state = cluster.readState();
+            ClusterState state = stateReader.get();
             ClusterImage image = state.image();
             pendingMoves.removeIf(move -> !isApplicable(image, move));
             List<NamedPartition> partitions = NamedPartition.listPartitions(image);
-            if (image.version() != plannedVersion && isPlanOutdated(image, partitions)) {
+            // Spare space changes without a new metadata version.
+            boolean hasChanged =
+                    image.version() != plannedVersion || !image.brokers().equals(plannedBrokers);
+            if (hasChanged && isPlanOutdated(image, partitions)) {
+                plannedBrokers = image.brokers();
                 plannedVersion = image.version();
                 replacePlan(state);
             }
@@ -79,7 +90,13 @@ final class MoveExecutor {
             List<NamedPartition> awaited = listAwaitedPartitions(partitions);
             long elapsedNanos = System.nanoTime() - startNanos;
             if (pendingMoves.isEmpty() && awaited.isEmpty()) {
-                return true;
+                if (!hasRedirectedMove || isSecondPass) {
+                    return true;
+                }
+                // A former destination can receive its partition again only after the redirected move has completed.
+                isSecondPass = true;
+                replacePlan(state);
+                continue;
             } else if (elapsedNanos >= timeoutNanos) {
                 return false;
             } else if (elapsedNanos >= nextProgressNanos) {
@@ -178,7 +195,7 @@ final class MoveExecutor {
                 case HEALTHY -> null;
                 case SLOW, UNREACHABLE -> "which is demoted";
                 case DEGRADED -> "whose directory is degraded";
-                case FULL -> "whose directory is full";
+                case FULL -> "whose directory is full or nearly full";
                 case SHUTTING_DOWN -> "which is shutting down";
                 case UNAVAILABLE ->
                     broker == null || broker.fenced() ? "which is fenced" : "whose directory has failed";
@@ -217,6 +234,7 @@ final class MoveExecutor {
                             .allMatch(brokerId -> moveCounts.getOrDefault(brokerId, 0) < maxMovesPerBroker)) {
                 participants.forEach(brokerId -> moveCounts.merge(brokerId, 1, Integer::sum));
                 selected.add(move);
+                hasRedirectedMove |= hasUnwritableReplica(image, partition, listDestinations(partition));
             }
         }
         return selected;
@@ -249,7 +267,8 @@ final class MoveExecutor {
         List<Reassignment> reassignments = moves.stream()
                 .map(move -> new Reassignment(move.partitionId(), move.targetReplicas()))
                 .toList();
-        List<Outcome> outcomes = cluster.sendRequest(new AlterReassignmentsRequest(reassignments, true))
+        List<Outcome> outcomes = requestSender
+                .apply(new AlterReassignmentsRequest(reassignments, true))
                 .outcomes();
         for (int index = 0; index < moves.size(); index++) {
             if (!TRANSIENT_ERRORS.contains(outcomes.get(index).error())) {

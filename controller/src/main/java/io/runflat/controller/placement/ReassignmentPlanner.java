@@ -281,7 +281,8 @@ public final class ReassignmentPlanner {
                         + partition.partitionId().index() + " on broker " + sourceId
                         + " has no destination: the partition needs "
                         + partition.replicas().size()
-                        + " brokers, and only " + nodes.keySet() + " are available and not cordoned"));
+                        + " brokers, and only " + nodes.keySet()
+                        + " are available, have free space and are not cordoned"));
     }
 
     /** A substitute or a former destination may have its replica in an unhealthy directory beside a healthy one. */
