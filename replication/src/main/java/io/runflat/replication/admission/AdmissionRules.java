@@ -53,7 +53,6 @@ public final class AdmissionRules {
     private final ForwardingRaces races;
     private final BatchForwarder forwarder;
     private final BooleanSupplier isLeadershipExpected;
-    private final StoredSequences storedSequences = new StoredSequences();
     private final RetryRules retryRules;
     private long nextWarningMs;
 
@@ -69,7 +68,7 @@ public final class AdmissionRules {
         this.races = races;
         this.forwarder = forwarder;
         this.isLeadershipExpected = isLeadershipExpected;
-        this.retryRules = new RetryRules(replica, storedSequences, resumeLater);
+        this.retryRules = new RetryRules(replica, resumeLater);
     }
 
     Decision decideBatch(IncomingBatch batch, @Nullable Leader leader, WaitingBatches earlier) {
@@ -97,9 +96,6 @@ public final class AdmissionRules {
         if (classification == ProducerHistory.STALE_PRODUCER_EPOCH) {
             return new Reject(PartitionError.INVALID_PRODUCER_EPOCH);
         }
-        if (classification == ProducerHistory.NEXT_IN_SEQUENCE) {
-            storedSequences.removePassedSequence(batch.identity);
-        }
         if (batch.callback.violatesTopicRules()) {
             Decision decision = searchUnknownProducer(batch, leader, earlier);
             return decision instanceof Append ? new Reject(PartitionError.TOPIC_RULE_VIOLATED) : decision;
@@ -117,7 +113,7 @@ public final class AdmissionRules {
 
     /** Returns {@link Append} unless the batch may be the retry of an expired producer. */
     private Decision searchUnknownProducer(IncomingBatch batch, Leader leader, WaitingBatches earlier) {
-        return isFromUnknownProducer(batch) || storedSequences.wasStored(batch.identity)
+        return isFromUnknownProducer(batch)
                 ? retryRules.decideUnknownProducer(batch, leader, earlier, canWait(batch, LONG_WAIT_MS))
                 : new Append(leader);
     }
@@ -247,8 +243,7 @@ public final class AdmissionRules {
         if (!(searchDecision instanceof Append)) {
             return searchDecision;
         }
-        if ((isUnknownProducer && batch.expiredSearch != null && batch.expiredSearch.isNextInSequence())
-                || storedSequences.werePredecessorsStored(batch.identity)) {
+        if (isUnknownProducer && batch.expiredSearch != null && batch.expiredSearch.isNextInSequence()) {
             return null;
         }
         AppendOrigin origin = batch.origin;

@@ -8,7 +8,6 @@ import io.runflat.storage.BatchLookup;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
-import java.util.OptionalInt;
 
 /**
  * Scans the log for the original or the predecessor of a batch whose producer may have expired. Valid for one leader epoch.
@@ -30,7 +29,6 @@ final class ExpiredBatchSearch {
     private long readBytes;
     private boolean lookupPending;
     private boolean nextInSequence;
-    private OptionalInt successorEndSequence = OptionalInt.empty();
     private Status status = Status.YIELDED;
     private long baseOffset;
     private long logAppendTimeMs;
@@ -66,11 +64,6 @@ final class ExpiredBatchSearch {
     /** Returns whether the batch continues the last one of its producer that the scan has read. */
     boolean isNextInSequence() {
         return nextInSequence;
-    }
-
-    /** Returns the sequence after the last batch that the scan has read of those that follow the searched one. */
-    OptionalInt findSuccessorEndSequence() {
-        return successorEndSequence;
     }
 
     boolean isLookupPending() {
@@ -126,10 +119,6 @@ final class ExpiredBatchSearch {
         int recordCount = RecordBatches.getLastOffsetDelta(source, index) + 1;
         nextInSequence = batch.identity.baseSequence() >= 0
                 && batch.identity.compareSequence(producerEpoch, baseSequence + recordCount) == 0;
-        if (producerEpoch == batch.identity.producerEpoch()
-                && batch.identity.compareSequence(producerEpoch, baseSequence) < 0) {
-            successorEndSequence = OptionalInt.of(baseSequence + recordCount);
-        }
         if (producerEpoch != batch.identity.producerEpoch()
                 || baseSequence != batch.identity.baseSequence()
                 || recordCount != batch.recordCount) {

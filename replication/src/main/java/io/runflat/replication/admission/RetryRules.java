@@ -24,14 +24,12 @@ final class RetryRules {
 
     private final ReplicaState replica;
     private final PartitionLog log;
-    private final StoredSequences storedSequences;
     private final Runnable resumeLater;
 
     /** The searches that have outlasted their requests. The next attempt continues them. */
     private final SequencedMap<BatchIdentity, ExpiredBatchSearch> suspendedSearches = new LinkedHashMap<>(0);
 
-    RetryRules(ReplicaState replica, StoredSequences storedSequences, Runnable resumeLater) {
-        this.storedSequences = storedSequences;
+    RetryRules(ReplicaState replica, Runnable resumeLater) {
         this.replica = replica;
         this.log = replica.getLog();
         this.resumeLater = resumeLater;
@@ -127,10 +125,7 @@ final class RetryRules {
             case NOT_FOUND, OTHER_CONTENT -> new Append(leader);
             case SAME_CONTENT -> new Duplicate(leader, search.getBaseOffset(), search.getLogAppendTimeMs());
         };
-        if (decision instanceof Append) {
-            search.findSuccessorEndSequence()
-                    .ifPresent(sequence -> storedSequences.recordNextSequence(batch.identity, sequence));
-        } else if (decision instanceof Reject) {
+        if (decision instanceof Reject) {
             suspendedSearches.put(batch.identity, search);
             if (suspendedSearches.size() > MAX_SUSPENDED_COUNT) {
                 suspendedSearches.pollFirstEntry();
