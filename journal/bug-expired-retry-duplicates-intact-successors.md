@@ -6,12 +6,11 @@
 
 **Cause.** The log was searched only while the producer had no row. The first retry created one, and its successors were next in sequence.
 
-**Fix.** If a search misses the original but reads later batches of that producer epoch, `StoredSequences` keeps their end. Batches below it are searched, and the batch at it is appended despite the gap.
+**Failed attempt** (`1f812f60`, reverted). The leader remembered the later batches that a search had read, searched for their retries, and accepted the gap after them. That removed the duplicates, but a tester of it showed two worse results:
+
+- The replicated row stayed behind the acknowledged retries. After a leader change, the next batch got a sequence error, which is fatal for librdkafka.
+- A client that restarted its sequences with equal records had them acknowledged and not stored.
 
 **Rejected.** Treating every producer with fewer than five batches as unknown needs no memory. But it searches for each new producer, and accepts gaps that can hide a missing batch.
 
-**Tests.** `LateRetryTest.retriesOfAnExpiredProducerAreFoundAfterOneWhoseOriginalIsDeleted` fails without the fix.
-
-**Cost.** Up to 64 entries per replica, and one search per such retry.
-
-**Still open.** The entries are not replicated: `nextLeaderFindsTheRetriesAfterOneWhoseOriginalIsDeleted` is expected to fail.
+**Still open.** A fix must rebuild the replicated row from the batches that the search finds. `LateRetryTest.retriesOfAnExpiredProducerAreFoundAfterOneWhoseOriginalIsDeleted` is expected to fail.

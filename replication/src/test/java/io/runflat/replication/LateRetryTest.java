@@ -178,29 +178,15 @@ class LateRetryTest {
     }
 
     @Test
-    void retriesOfAnExpiredProducerAreFoundAfterOneWhoseOriginalIsDeleted() {
-        assertSuccessorsOfDeletedBatchesAreFound(1);
-    }
-
-    @Test
     @ExpectedToFail(value = "expired-retry-duplicates-intact-successors", withExceptions = AssertionError.class)
-    void nextLeaderFindsTheRetriesAfterOneWhoseOriginalIsDeleted() {
-        assertSuccessorsOfDeletedBatchesAreFound(2);
-    }
-
-    private void assertSuccessorsOfDeletedBatchesAreFound(int laterLeaderId) {
+    void retriesOfAnExpiredProducerAreFoundAfterOneWhoseOriginalIsDeleted() {
         List<ByteBuf> batches =
                 IntStream.range(0, 5).mapToObj(this::createBatch).toList();
         batches.subList(0, 2).forEach(this::sendBatch);
         deleteRecords();
         batches.subList(2, 5).forEach(this::sendBatch);
         expireProducers();
-        ((ProducerTable) cluster.getBroker(2).getLog().getProducerHistory())
-                .expireProducers(Long.MAX_VALUE, Long.MAX_VALUE);
         batches.subList(0, 2).forEach(this::sendUntilAccepted);
-        if (laterLeaderId != cluster.leader) {
-            cluster.electLeader(laterLeaderId, List.of(1, 2, 3));
-        }
 
         assertThat(batches.subList(2, 5).stream().map(batch -> sendBatch(batch).baseOffset))
                 .containsExactly(2L, 3L, 4L);
