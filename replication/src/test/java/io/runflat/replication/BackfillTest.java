@@ -7,6 +7,8 @@ import io.netty.buffer.Unpooled;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.RecordBatches;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.metadata.BrokerOverrides;
+import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.replication.protocol.RangeResponse;
 import io.runflat.storage.AbsentRange;
@@ -19,6 +21,8 @@ import io.runflat.storage.WriteTimes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -147,6 +151,23 @@ class BackfillTest {
         return proposal.incompleteReplicas() != null
                 && proposal.isr().contains(3)
                 && !proposal.incompleteReplicas().contains(3);
+    }
+
+    @Test
+    void throttleThatExceedsTheWriteTimeoutDiscardsNoData() {
+        int bytesPerSecond = 200;
+        cluster.topicConfig = TopicConfig.create(Map.of("follower.replication.throttled.replicas", "*"), Map.of());
+        cluster.overrides = new BrokerOverrides(new TreeMap<>(
+                Map.of(3, Map.of("follower.replication.throttled.rate", String.valueOf(bytesPerSecond)))));
+        startThird();
+
+        cluster.scheduler.runForMs(60_000);
+        assertThat(third.getLog().getRanges().listAbsentRanges()).isNotEmpty();
+        cluster.scheduler.runUntil(
+                () -> third.getLog().getRanges().listAbsentRanges().isEmpty(),
+                1_000 * first.getLog().getSizeBytes() / bytesPerSecond);
+
+        assertThirdHasAllRecords();
     }
 
     @Test

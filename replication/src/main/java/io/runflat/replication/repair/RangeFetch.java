@@ -130,9 +130,6 @@ final class RangeFetch {
         if (current != null && pendingWriteCount == 0 && current.getEndOffset() < nextOffset) {
             handleRejectedData(current);
         }
-        if (pendingWriteCount == 0) {
-            cancelWriteTimeout();
-        }
         while (!hasRejectedData && !remainingPeers.isEmpty() && !mayUsePeer(remainingPeers.element())) {
             remainingPeers.remove();
         }
@@ -299,6 +296,9 @@ final class RangeFetch {
         restartWriteTimeout();
         current.appendData(records.data(), () -> {
             pendingWriteCount--;
+            if (pendingWriteCount == 0) {
+                cancelWriteTimeout();
+            }
             hasRejectedData |= Objects.requireNonNull(writer).getEndOffset() < expectedEndOffset;
             continueFetch();
         });
