@@ -320,6 +320,27 @@ class LogSearchTest {
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
     }
 
+    /** Broker 1 ran 0.2.0 when it replicated the marker of epoch 0. */
+    @Test
+    void logWinsOverItsPrefixWhoseMarkerHasNoId() {
+        reportMarkers(1, new LogPosition(3, 100), 0, new EpochMarker(0, 0, EpochMarker.UNKNOWN_ID));
+        reportMarkers(2, new LogPosition(0, 300), 0, new EpochMarker(0, 0, 7));
+        completeSearch(1, 2, 3, 4);
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "log-search-elects-prefix-after-retention", withExceptions = AssertionError.class)
+    void logWinsOverItsPrefixWithAHigherStartOffset() {
+        EpochMarker commonMarker = new EpochMarker(0, 0, 7);
+        reportMarkers(1, new LogPosition(3, 100), 50, commonMarker);
+        reportMarkers(2, new LogPosition(0, 300), 0, commonMarker);
+        completeSearch(1, 2, 3, 4);
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
+    }
+
     @Test
     void longerLogLosesIfItDivergesOrMissedADeletion() {
         reportMarkers(1, new LogPosition(3, 100), 60, new EpochMarker(1, 50, 8));

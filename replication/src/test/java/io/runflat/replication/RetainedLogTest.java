@@ -188,6 +188,27 @@ class RetainedLogTest {
         assertThat(third.directory.getQuarantinedFileCount()).isZero();
     }
 
+    /** The winner has epochs 0, 1 and 2. Broker 3 has epoch 0, and epoch 2 with another marker ID. */
+    @Test
+    void followerThatLacksTheEpochBeforeAConflictingMarkerCopiesTheWinner() {
+        TestBroker third = cluster.getBroker(3);
+        cluster.commitValues(1);
+        cluster.replicas.forEach(cluster::waitForCatchUp);
+        for (long value : new long[] {10, 11}) {
+            cluster.electLeader(1, List.of(1, 2), 1, 2);
+            cluster.commitValues(value);
+        }
+        cluster.leaderEpoch--;
+        cluster.electLeader(3, List.of(3), 3);
+        cluster.waitUntil(() -> third.getLog().getEndEpoch() == 2);
+
+        startLogSearch();
+        electAndAdmitThird(1);
+
+        assertThat(third.readCommitted()).containsExactly(1L, 10L, 11L);
+        assertThat(third.directory.getQuarantinedFileCount()).isZero();
+    }
+
     /** The markers have passed through replication and checkpoints, and the discarded log is the longer one. */
     @Test
     void followersOfTwoHistoriesAgreeAfterCheckpoints() {

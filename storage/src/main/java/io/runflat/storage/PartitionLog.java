@@ -94,8 +94,7 @@ public interface PartitionLog {
     /** Returns the first of {@code peerMarkers} whose epoch another leader has started in this log. The logs differ from there on. */
     default @Nullable EpochMarker findConflictingMarker(List<EpochMarker> peerMarkers) {
         for (EpochMarker marker : peerMarkers) {
-            long localId = findMarkerId(marker.epoch());
-            if (localId != marker.id() && localId != EpochMarker.UNKNOWN_ID && marker.id() != EpochMarker.UNKNOWN_ID) {
+            if (!marker.matchesId(findMarkerId(marker.epoch()))) {
                 return marker;
             }
         }

@@ -84,10 +84,18 @@ public final class RecoveryElections {
         /** Returns whether this log continues after the last record of {@code other}, and has applied its deletions. */
         boolean extendsLog(Candidate other) {
             long endOffset = other.position.offset();
-            EpochMarker marker = other.findMarkerBelow(endOffset);
             return position.offset() > endOffset
                     && logStartOffset >= other.logStartOffset
-                    && (endOffset == 0 || (marker != null && marker.equals(findMarkerBelow(endOffset))));
+                    && (endOffset == 0 || hasSameMarkerBelow(other, endOffset));
+        }
+
+        private boolean hasSameMarkerBelow(Candidate other, long offset) {
+            EpochMarker marker = findMarkerBelow(offset);
+            EpochMarker otherMarker = other.findMarkerBelow(offset);
+            return marker != null
+                    && otherMarker != null
+                    && marker.getPosition().equals(otherMarker.getPosition())
+                    && marker.matchesId(otherMarker.id());
         }
 
         private @Nullable EpochMarker findMarkerBelow(long offset) {

@@ -205,10 +205,24 @@ public final class Follower {
         if (conflict != null) {
             LOG.warn("Two metadata histories have assigned leader epoch {} of {}", conflict.epoch(), replica);
             unsubscribe();
-            onDiverged(leaderLog.findEndBefore(conflict.epoch()));
+            onDiverged(findCommonEpochEnd(leaderLog, conflict.epoch()));
         } else {
             lowerLogStart(leaderLog);
         }
+    }
+
+    /**
+     * Returns the leader's end of the last epoch below {@code epoch} that both logs have, or else a position below this log's
+     * epochs. Another subscription cannot query it, because the conflicting outline precedes every response.
+     */
+    private LogPosition findCommonEpochEnd(LogOutline leaderLog, int epoch) {
+        LogPosition leaderEnd = leaderLog.findEndBefore(epoch);
+        LogPosition localEnd = log.getEpochHistory().findEpochEnd(leaderEnd.epoch());
+        while (localEnd != null && localEnd.epoch() < leaderEnd.epoch()) {
+            leaderEnd = leaderLog.findEndBefore(localEnd.epoch() + 1);
+            localEnd = log.getEpochHistory().findEpochEnd(leaderEnd.epoch());
+        }
+        return leaderEnd;
     }
 
     private void lowerLogStart(LogOutline leaderLog) {
