@@ -258,6 +258,27 @@ class ImpairmentTest {
     }
 
     @Test
+    void faultIsDemotedAtOnceAfterALinkDelayThatMovedHasEnded() {
+        assertFaultAfterAMovedLinkDelayIsDemoted(20_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "packet-loss-is-exempt-as-load", withExceptions = AssertionError.class)
+    void faultThatDirectlyFollowsALinkDelayThatMovedIsDemotedAtOnce() {
+        assertFaultAfterAMovedLinkDelayIsDemoted(0);
+    }
+
+    private void assertFaultAfterAMovedLinkDelayIsDemoted(long healthyMs) {
+        startCluster(3);
+        assertThat(delayLinkOfLeader(15_000)).containsExactly(1);
+        cluster.network.clearSlowdowns();
+        cluster.scheduler.runForMs(healthyMs);
+        int leaderId = cluster.getPartition(partitionId).leader();
+        slowDown(leaderId, 60, 0);
+        cluster.waitUntil(() -> getImpairments().containsKey(leaderId), DETECTION_MS);
+    }
+
+    @Test
     void linkDelayThatReturnsWithTheLeadershipDemotesNoFurtherBroker() {
         startCluster(3);
         assertThat(delayLinkOfLeader(30_000)).containsExactly(1);

@@ -33,6 +33,10 @@ final class LoadDelay {
     private int demotedBrokerId;
     private long demotedDelayMs;
     private long demotionAgeMs;
+
+    /** {@link #demotionAgeMs} when a broker last had the probe delay. */
+    private long lastProbeDelayMs;
+
     private long replicationDelayMs;
     private long remainingMs;
 
@@ -43,7 +47,7 @@ final class LoadDelay {
     void advanceTime(long elapsedMs) {
         remainingMs = Math.max(0, remainingMs - elapsedMs);
         demotionAgeMs += elapsedMs;
-        if (demotionAgeMs >= (lastLeadershipMs.isEmpty() ? RETENTION_MS : MAX_PROBE_EXEMPTION_MS)) {
+        if (demotionAgeMs >= Math.min(lastProbeDelayMs + RETENTION_MS, MAX_PROBE_EXEMPTION_MS)) {
             movedPartitionIds.clear();
             lastLeadershipMs.clear();
         }
@@ -54,6 +58,7 @@ final class LoadDelay {
         demotedBrokerId = outlier.brokerId();
         demotedDelayMs = outlier.delayMs();
         demotionAgeMs = 0;
+        lastProbeDelayMs = 0;
         lastLeadershipMs.clear();
         movedPartitionIds.clear();
         if (health.hasOnlyReplicationDelay(outlier)) {
@@ -76,6 +81,9 @@ final class LoadDelay {
                 && health.hasOnlyReplicationDelay(outlier);
         if (matches) {
             remainingMs = RETENTION_MS;
+        }
+        if (matchesProbeDelay) {
+            lastProbeDelayMs = demotionAgeMs;
         }
         return matches || matchesProbeDelay;
     }
