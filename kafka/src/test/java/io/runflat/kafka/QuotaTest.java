@@ -378,12 +378,7 @@ class QuotaTest {
         setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND / 10);
         TestClient established = broker.connectClient();
         produceBytes(established, 10);
-        IntStream.range(0, 200).forEach(_ -> {
-            TestClient client = broker.connectClient();
-            client.sendWithoutResponse(
-                    createProduce(topic, createBatch(BYTES_PER_SECOND / 10)).setAcks((short) 0), 12);
-            client.channel.finishAndReleaseAll();
-        });
+        queueRequestsOfClosedConnections();
         long startMs = broker.process.getMonotonicMs();
 
         for (int round = 0; round < 40; round++) {
@@ -399,6 +394,49 @@ class QuotaTest {
         assertThat((long) broker.getPartition(topic, 0).batches.size() - elapsedSeconds)
                 .isBetween(elapsedSeconds * 3 / 4, elapsedSeconds);
         broker.scheduler.runForMs(400_000);
+    }
+
+    @Test
+    void largePacedRequestDoesNotDelayAnOverdueOneBeyondItsTimeout() {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND / 10);
+        TestClient established = broker.connectClient();
+        produceBytes(established, 10);
+        queueRequestsOfClosedConnections();
+        produceBytes(established, 5 * BYTES_PER_SECOND);
+        TestClient client = broker.connectClient();
+
+        sendBatches(client, 1, 10);
+        broker.scheduler.runForMs(29_000);
+        broker.getPartition(topic, 0).commitBatches();
+        broker.scheduler.runForMs(10);
+        boolean isAnswered = client.hasResponse();
+        broker.scheduler.runForMs(400_000);
+
+        assertThat(isAnswered).isTrue();
+    }
+
+    @Test
+    void requestsThatArePipelinedBehindOverdueOnesStayWithinTheRate() {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND / 10);
+        for (int second = 0; second < 180; second++) {
+            sendBatches(connectSoftware("apache-kafka-java"), 5, BYTES_PER_SECOND / 10);
+            broker.scheduler.runForMs(1_000);
+            broker.getPartition(topic, 0).commitBatches();
+        }
+        int batchCount = broker.getPartition(topic, 0).batches.size();
+        broker.scheduler.runForMs(1_000_000);
+
+        assertThat(batchCount).isBetween(150, 225);
+    }
+
+    /** Causes a deficit of 200 s at a tenth of {@link #BYTES_PER_SECOND}. */
+    private void queueRequestsOfClosedConnections() {
+        IntStream.range(0, 200).forEach(_ -> {
+            TestClient client = broker.connectClient();
+            client.sendWithoutResponse(
+                    createProduce(topic, createBatch(BYTES_PER_SECOND / 10)).setAcks((short) 0), 12);
+            client.channel.finishAndReleaseAll();
+        });
     }
 
     private int measureMaxThrottleTimeMs(int closedConnectionCount, int requestsPerConnection) {

@@ -104,7 +104,7 @@ final class TestClient {
         return scheduler.tryRunUntil(() -> !channel.isOpen(), durationMs);
     }
 
-    private boolean hasResponse() {
+    boolean hasResponse() {
         for (ByteBuf segment = channel.readOutbound(); segment != null; segment = channel.readOutbound()) {
             received.writeBytes(segment);
             segment.release();

@@ -49,6 +49,9 @@ public final class ClientSession {
     /** Whether the next Produce request that is charged has waited for the deficit or for its reservation. */
     private boolean produceWasQueued;
 
+    /** Whether the first Produce request has waited for a deficit, and the connection has not yet served the mute after it. */
+    private boolean isInFirstPipeline;
+
     private @Nullable ProduceReservation reservation;
 
     /** When the deficit that the first Produce request found on its arrival is repaid. */
@@ -202,11 +205,14 @@ public final class ClientSession {
             } else if (nowNanos < firstProduceDueNanos) {
                 waitNanos = security.quotas().getBucket(limit, nowNanos).tryAdmitOverdueRequest(byteCount, nowNanos);
             }
-            waitNanos = Math.min(waitNanos, firstProduceDueNanos - nowNanos);
+            waitNanos = nowNanos < firstProduceDueNanos
+                    ? Math.min(waitNanos, firstProduceDueNanos - nowNanos)
+                    : security.quotas().getBucket(limit, nowNanos).getPipelineDeficitNanos(nowNanos);
             muteConnection(waitNanos, 0, nowNanos);
         }
         hasProduced = waitNanos <= 0;
         produceWasQueued |= !hasProduced;
+        isInFirstPipeline |= !hasProduced;
         return !hasProduced;
     }
 
@@ -274,7 +280,13 @@ public final class ClientSession {
         if (reservation == null || !reservation.tryConsumeBytes(byteCount)) {
             bucket.chargeBytes(byteCount, nowNanos);
         }
-        long throttleNanos = bucket.throttleProduce(byteCount, produceWasQueued, nowNanos);
+        if (isInFirstPipeline && !produceWasQueued) {
+            isInFirstPipeline = getRemainingMuteNanos() > 0;
+            if (isInFirstPipeline) {
+                bucket.chargeBypassingProduce(byteCount, nowNanos);
+            }
+        }
+        long throttleNanos = bucket.throttleProduce(byteCount, produceWasQueued || isInFirstPipeline, nowNanos);
         produceWasQueued = reservation != null && reservation.hasReservedBytes();
         return Math.min(
                 produceWasQueued ? Objects.requireNonNull(reservation).getWaitNanos(nowNanos) : throttleNanos,

@@ -11,6 +11,9 @@ final class QuotaBucket {
     private static final double GUARANTEED_RATE_FRACTION = 0.5;
     private static final double NANOS_PER_SECOND = 1e9;
 
+    /** Paced requests delay an overdue one by at most this, which is below the rest of a default request timeout. */
+    private static final double MAX_PACED_DEFICIT_SECONDS = 10;
+
     /** In bytes per second. */
     private final double rate;
 
@@ -22,6 +25,8 @@ final class QuotaBucket {
     /** When the paced Produce requests are repaid at the guaranteed rate, or the deficit ends if that is earlier. */
     private long pacedDueNanos;
 
+    private long pipelineDueNanos;
+
     /** The connections whose first Fetch was refused since the last bypass, and that have received no records yet. */
     private long refusedFetchCount;
 
@@ -32,6 +37,7 @@ final class QuotaBucket {
         this.bypassBytes = new TokenBucket(
                 type == QuotaKey.Type.CONSUMER_BYTE_RATE ? rate * GUARANTEED_RATE_FRACTION : rate, rate, nowNanos);
         this.pacedDueNanos = nowNanos;
+        this.pipelineDueNanos = nowNanos;
     }
 
     boolean isFull(long nowNanos) {
@@ -56,7 +62,8 @@ final class QuotaBucket {
             pacedDueNanos = nowNanos + Math.min(deficitNanos, earlierNanos + guaranteedRateNanos);
             if (earlierNanos + guaranteedRateNanos < deficitNanos) {
                 // Overdue requests get only the remaining rate, so that both together do not increase the deficit.
-                bypassBytes.consumeTokens(byteCount, nowNanos);
+                double maxBytes = bypassBytes.getBalance(nowNanos) + MAX_PACED_DEFICIT_SECONDS * rate;
+                bypassBytes.consumeTokens(Math.clamp(maxBytes, 0, byteCount), nowNanos);
             }
         }
         // The share of the queued requests can elapse during the wait for earlier ones.
@@ -66,6 +73,16 @@ final class QuotaBucket {
     /** Returns 0 if a first Produce request that would time out may bypass the deficit, or else the time until the next one may. */
     long tryAdmitOverdueRequest(int byteCount, long nowNanos) {
         return bypassBytes.tryConsumeTokens(byteCount, nowNanos) ? 0 : Math.max(bypassBytes.getWaitNanos(nowNanos), 1);
+    }
+
+    /** Returns the time until the last {@link #chargeBypassingProduce} is repaid. A first request that is due also waits for that. */
+    synchronized long getPipelineDeficitNanos(long nowNanos) {
+        return Math.clamp(pipelineDueNanos - nowNanos, 0, allBytes.getWaitNanos(nowNanos));
+    }
+
+    /** Counts a request that was pipelined behind a queued first one, in addition to {@link #chargeBytes}. */
+    synchronized void chargeBypassingProduce(int byteCount, long nowNanos) {
+        pipelineDueNanos = nowNanos + bypassBytes.consumeTokens(byteCount, nowNanos);
     }
 
     /**
