@@ -13,10 +13,11 @@ DeleteRecords and pipelined DeleteGroups lost later records and commits in the s
 A temporary log line showed such falls. The interval now covers both directions, and 60 more rounds lost none.
 
 **A variant.** A tester of the fix pipelined 880 KB of alterations, with no fault. A short read that ended between requests, or inside a TLS record, ended the backlog while the rest waited in the client's send buffer.
-A backlog of 32 KiB or more now continues through each delay that directly follows it.
+The first attempt continued a large backlog only through suspensions above 1 s. Another tester showed that a resumed broker refuses a window of requests faster.
+A backlog of 32 KiB or more now lasts until the broker has waited 500 ms in total for input.
 
 **Tests.** `AdminTest.inputOfAPauseKeepsItsAgeUntilTheSocketIsDrained`, `SocketBacklogTest` and `LastWritersTest`. Two mutations remove the fixes.
 
 **Cost.** A new request that joins a backlog counts as old as the pause, so a conflicting change can fail it retriably. That tester showed it for a commit of 140 KB that was sent just before the resume. The backlog ends after 16 MiB.
 
-**Left.** Whole requests that wait in the client's send buffer, and arrive a round trip after the socket was drained, are [delayed by the network](bug-retransmitted-admin-request.md).
+**Left.** Requests that leave the client's send buffer later than that are [delayed by the network](bug-retransmitted-admin-request.md).

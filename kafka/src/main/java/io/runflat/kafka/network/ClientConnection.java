@@ -187,6 +187,13 @@ public final class ClientConnection {
         return hasProducedWithoutAcks;
     }
 
+    /** Records whether the broker reads the socket from now on. */
+    void setReading(boolean isReading) {
+        Clock clock = shard.getLoop().getClock();
+        activity.setReading(isReading, clock);
+        backlog.setReading(isReading, clock);
+    }
+
     /** See {@link SocketBacklog#recordRead}. */
     void recordSocketRead(int byteCount, boolean isBufferFull, boolean continuesFrame) {
         long nowNanos = shard.getLoop().getClock().getMonotonicNanos();

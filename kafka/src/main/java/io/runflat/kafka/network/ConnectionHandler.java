@@ -210,7 +210,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
                 timeouts.recordPartialFrame();
             }
             channel.config().setAutoRead((canDispatch() && dispatcher.isIdle() && hasReadMemory()) || canReadAhead());
-            connection.getActivity().setReading(channel.config().isAutoRead(), loop.getClock());
+            connection.setReading(channel.config().isAutoRead());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.runflat.kafka.network;
 
+import io.runflat.common.Clock;
 import io.runflat.replication.ClientActivity;
 import java.util.concurrent.TimeUnit;
 
@@ -14,6 +15,9 @@ final class SocketBacklog {
     /** Half of Linux's initial receive window. Behind a larger backlog, more input may have waited in the client's send buffer. */
     private static final int MIN_WINDOW_BYTES = 32 << 10;
 
+    /** Covers the round trips in which that input arrives. The pauses of a client that sends new requests soon add up to it. */
+    private static final long MAX_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     /** A shorter suspension of reads is not reported as a delay. */
     private static final long MAX_READ_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(ClientActivity.MAX_READ_DELAY_MS);
 
@@ -23,6 +27,19 @@ final class SocketBacklog {
     private long firstReadNanos;
     private long lastReadNanos;
     private long readByteCount;
+    private boolean reading = true;
+    private long readableSinceNanos;
+
+    /** For how long in total the broker has waited for input since the first read. */
+    private long idleNanos;
+
+    /** Records whether the broker reads the socket from now on. */
+    void setReading(boolean isReading, Clock clock) {
+        if (isReading && !reading) {
+            readableSinceNanos = clock.getMonotonicNanos();
+        }
+        reading = isReading;
+    }
 
     /**
      * Records one read of the socket, before any decryption.
@@ -31,9 +48,13 @@ final class SocketBacklog {
      * @param continuesFrame whether the previous input ended inside a request, whose rest may have waited for the receive window
      */
     void recordRead(long nowNanos, long delayNanos, int byteCount, boolean isBufferFull, boolean continuesFrame) {
-        boolean mayHaveLeftInput = lastBufferFull || (delayNanos > 0 && readByteCount >= MIN_WINDOW_BYTES);
-        boolean continuesInput = mayHaveLeftInput && nowNanos - delayNanos - lastReadNanos <= MAX_READ_GAP_NANOS;
-        if (!active || !(continuesInput || continuesFrame) || readByteCount >= MAX_BYTES) {
+        if (reading && !lastBufferFull) {
+            idleNanos += Math.max(nowNanos - delayNanos - readableSinceNanos, 0);
+        }
+        boolean followsFullBuffer = lastBufferFull && nowNanos - delayNanos - lastReadNanos <= MAX_READ_GAP_NANOS;
+        boolean refillsWindow = !lastBufferFull && readByteCount >= MIN_WINDOW_BYTES && idleNanos <= MAX_IDLE_NANOS;
+        if (!active || !(followsFullBuffer || refillsWindow || continuesFrame) || readByteCount >= MAX_BYTES) {
+            idleNanos = 0;
             active = delayNanos > 0;
             startNanos = nowNanos - delayNanos;
             firstReadNanos = nowNanos;
@@ -41,6 +62,7 @@ final class SocketBacklog {
         }
         readByteCount += byteCount;
         lastReadNanos = nowNanos;
+        readableSinceNanos = nowNanos;
         lastBufferFull = isBufferFull;
     }
 

@@ -2,6 +2,8 @@ package io.runflat.kafka.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.testkit.SimulatedProcess;
+import io.runflat.testkit.SimulationScheduler;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,13 +22,23 @@ final class SocketBacklogTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100000, 900, 1900", "100000, 0, 0", "1000, 900, 900"})
-    void backlogThatMayHaveFilledTheWindowContinuesThroughTheNextDelay(
-            int byteCount, long delayNanos, long expectedNanos) {
-        backlog.recordRead(1_000, 900, byteCount, false, false);
-        backlog.recordRead(2_000, delayNanos, 1, false, false);
+    @CsvSource({"100000, 0, 40, true", "100000, 900, 40, true", "100000, 0, 60, false", "1000, 0, 1, false"})
+    void backlogThatMayHaveFilledTheWindowLastsUntilTheSocketWasIdle(
+            int byteCount, long suspensionMs, long idleMs, boolean continues) {
+        SimulationScheduler scheduler = new SimulationScheduler(1);
+        SimulatedProcess process = scheduler.createProcess("broker");
+        long startNanos = process.getMonotonicNanos() - 900;
+        backlog.recordRead(process.getMonotonicNanos(), 900, byteCount, false, false);
+        for (int readCount = 0; readCount < 10; readCount++) {
+            backlog.setReading(false, process);
+            scheduler.runForMs(suspensionMs);
+            backlog.setReading(true, process);
+            scheduler.runForMs(idleMs);
+            backlog.recordRead(process.getMonotonicNanos(), 0, 1, false, false);
+        }
 
-        assertThat(backlog.getDelayNanos(2_000)).isEqualTo(expectedNanos);
+        long nowNanos = process.getMonotonicNanos();
+        assertThat(backlog.getDelayNanos(nowNanos)).isEqualTo(continues ? nowNanos - startNanos : 0);
     }
 
     @Test
