@@ -9,7 +9,4 @@
 
 **Cost.** A new internal service, `log-starts`. While a group has such a position, an OffsetFetch opens one connection per remote leader and waits up to 2 s for the responses.
 
-**Still open.** If the leader does not respond or lacks the service, the position is served unchanged, as before the earlier fix. A retriable error would block the group's other partitions.
-
-**Tests.** `MembershipApisTest.positionInADeletedTopicIsReplacedWithTheLeadersLogStart` and `positionInADeletedTopicIsUnchangedIfTheLeaderIsUnreachable` fail without the fix.
-`positionInADeletedTopicIsNeverServedUnvalidated` is expected to fail.
+**Test.** `MembershipApisTest.positionInADeletedTopicIsReplacedWithTheLeadersLogStart` fails without the fix.

@@ -233,3 +233,5 @@ Testers (models) who did not write these changes read them, and did not run them
 - `EntryBatchesTest` is slightly weaker: it only decodes the bytes of version 1, so it no longer shows that an earlier release reads new entries. `RollingUpgradeIT` has such readers.
 - `RetentionTest.replayedRecordsDoNotDelaySizeRetention` requires the same log start 100 s earlier, and no longer requires the delay.
 - The simulator's `RetentionChecker` is looser by the gap batches, like the rule that it checks. It measures them with the product's function, and does not bound them.
+- `MembershipApisTest` fetches positions in a deleted topic with a consumer's request, so it no longer covers a fetch of all topics by clients other than Java.
+- The changed tests of quotas, deferred handovers, demotion, log searches, repairs and ISR admission are as strict or stricter.

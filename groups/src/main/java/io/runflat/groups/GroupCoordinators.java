@@ -160,17 +160,23 @@ public final class GroupCoordinators {
     }
 
     /**
-     * Like {@link #fetchOffsets}, but replaces each position in a deleted topic with the log start of its successor. A position
-     * stays unchanged if the partition's leader does not answer, because any other offset can be out of range.
+     * Like {@link #fetchOffsets}, but replaces each position in a deleted topic with the log start of its successor. It fails
+     * retriably if a partition's leader does not answer, because a consumer can skip records from any other offset.
      */
     public void fetchValidatedOffsets(String groupId, Consumer<GroupOffsets> callback) {
         fetchOffsets(groupId, offsets -> {
             if (offsets.predecessorPartitions().isEmpty()) {
                 callback.accept(offsets);
             } else {
-                logStarts.findStartOffsets(
-                        offsets.predecessorPartitions(),
-                        startOffsets -> callback.accept(offsets.replaceOffsets(startOffsets)));
+                logStarts.findStartOffsets(offsets.predecessorPartitions(), startOffsets -> {
+                    boolean isComplete = offsets.predecessorPartitions().stream()
+                            .allMatch(id -> startOffsets.containsKey(id)
+                                    || shards.getImage().findPartition(id) == null);
+                    callback.accept(
+                            isComplete
+                                    ? offsets.replaceOffsets(startOffsets)
+                                    : GroupOffsets.createFailure(GroupError.COORDINATOR_LOAD_IN_PROGRESS));
+                });
             }
         });
     }

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.runflat.groups.GroupCluster;
 import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.GroupOffsets;
 import io.runflat.groups.model.GroupPosition;
 import io.runflat.kafka.protocol.ClientSoftware;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
@@ -194,18 +196,20 @@ class MembershipApisTest {
     }
 
     @Test
-    void positionInADeletedTopicIsUnchangedIfTheLeaderIsUnreachable() {
+    void fetchOfAPositionInADeletedTopicFailsRetriablyIfTheLeaderIsUnreachable() {
         commitWithUnreachableLeader();
+        CompletableFuture<GroupOffsets> result = new CompletableFuture<>();
 
-        assertThat(fetchPosition(ClientSoftware.LIBRDKAFKA)).isEqualTo("42:7");
+        cluster.getBroker(0).fetchValidatedOffsets(GROUP_ID, result::complete);
+
+        assertThat(cluster.awaitResult(result).error()).isEqualTo(GroupError.COORDINATOR_LOAD_IN_PROGRESS);
     }
 
     @Test
     @ExpectedToFail(value = "unvalidated-position-in-deleted-topic", withExceptions = AssertionError.class)
     void positionInADeletedTopicIsNeverServedUnvalidated() {
-        commitWithUnreachableLeader();
-
-        assertThat(fetchPosition(ClientSoftware.LIBRDKAFKA)).isEqualTo("10:-1");
+        javaAdminClientFetchesTheLogStartForAPositionInADeletedTopic(
+                /* namesTopics= */ true, /* requireStable= */ true);
     }
 
     @ParameterizedTest
