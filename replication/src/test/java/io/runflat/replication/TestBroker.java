@@ -59,7 +59,6 @@ final class TestBroker {
     DataDirectory directory;
     boolean hasSecondDirectory;
     DataDirectory secondDirectory;
-    Map<Path, Long> maxUsableBytesByPath = Map.of();
     long epoch;
     boolean fenced;
 
@@ -178,12 +177,6 @@ final class TestBroker {
                             throw new AccessDeniedException(file.toString());
                         }
                         return super.openFile(file, mode);
-                    }
-
-                    @Override
-                    public long getUsableBytes(Path file) throws IOException {
-                        return Math.min(
-                                super.getUsableBytes(file), maxUsableBytesByPath.getOrDefault(file, Long.MAX_VALUE));
                     }
                 },
                 List.of(shardLoop),

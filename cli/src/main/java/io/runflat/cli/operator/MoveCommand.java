@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -94,19 +93,17 @@ abstract class MoveCommand extends OperatorCommand {
                     spec.commandLine(), "--max-moves-per-broker is " + maxMovesPerBroker + "; expected at least 1");
         }
         try (ClusterConnection cluster = connection.openConnection()) {
-            SpareSpaceMonitor spaceMonitor = new SpareSpaceMonitor(cluster::readBrokerStatuses);
-            Supplier<ClusterState> stateReader = () -> spaceMonitor.markFullDirectories(cluster.readState());
-            Set<Integer> expectedBrokerIds =
-                    ReassignmentPlanner.findExpectedBrokerIds(stateReader.get().image());
+            Set<Integer> expectedBrokerIds = ReassignmentPlanner.findExpectedBrokerIds(
+                    cluster.readState().image());
             Function<ClusterState, List<Move>> planner = state -> planMoves(state, expectedBrokerIds);
-            List<Move> moves = readPlan(stateReader.get(), planner);
+            List<Move> moves = readPlan(cluster, planner);
             boolean isComplete = moves.isEmpty();
             if (!isDryRun) {
                 prepareCluster(cluster);
                 MoveExecutor executor = new MoveExecutor(
-                        stateReader,
+                        cluster::readState,
                         cluster::sendRequest,
-                        readPlan(stateReader.get(), planner),
+                        readPlan(cluster, planner),
                         planner,
                         maxMovesPerBroker,
                         this::isUnfinished,
@@ -122,9 +119,9 @@ abstract class MoveCommand extends OperatorCommand {
         }
     }
 
-    private static List<Move> readPlan(ClusterState state, Function<ClusterState, List<Move>> planner) {
+    private static List<Move> readPlan(ClusterConnection cluster, Function<ClusterState, List<Move>> planner) {
         try {
-            return planner.apply(state);
+            return planner.apply(cluster.readState());
         } catch (IllegalArgumentException e) {
             throw new CommandException(String.valueOf(e.getMessage()), e);
         }

@@ -70,18 +70,13 @@ final class MoveExecutor {
         long startNanos = System.nanoTime();
         long nextProgressNanos = 0;
         long plannedVersion = -1;
-        Map<Integer, BrokerInfo> plannedBrokers = Map.of();
         boolean isSecondPass = false;
         while (true) {
             ClusterState state = stateReader.get();
             ClusterImage image = state.image();
             pendingMoves.removeIf(move -> !isApplicable(image, move));
             List<NamedPartition> partitions = NamedPartition.listPartitions(image);
-            // Spare space changes without a new metadata version.
-            boolean hasChanged =
-                    image.version() != plannedVersion || !image.brokers().equals(plannedBrokers);
-            if (hasChanged && isPlanOutdated(image, partitions)) {
-                plannedBrokers = image.brokers();
+            if (image.version() != plannedVersion && isPlanOutdated(image, partitions)) {
                 plannedVersion = image.version();
                 replacePlan(state);
             }
@@ -195,7 +190,7 @@ final class MoveExecutor {
                 case HEALTHY -> null;
                 case SLOW, UNREACHABLE -> "which is demoted";
                 case DEGRADED -> "whose directory is degraded";
-                case FULL -> "whose directory is full or nearly full";
+                case FULL -> "whose directory is full";
                 case SHUTTING_DOWN -> "which is shutting down";
                 case UNAVAILABLE ->
                     broker == null || broker.fenced() ? "which is fenced" : "whose directory has failed";

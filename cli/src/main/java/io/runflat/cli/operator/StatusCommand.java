@@ -75,8 +75,7 @@ final class StatusCommand extends OperatorCommand {
                                 cluster.getClusterId(),
                                 state.image(),
                                 cluster.readControllers(state),
-                                cluster.readBrokerStatuses(
-                                        state.image().brokers().values()),
+                                cluster.readBrokerStatuses(state.image()),
                                 state.getStalledPartitions(),
                                 state.getSearchAwaitedBrokers());
                     },

@@ -18,12 +18,8 @@ import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
-import io.runflat.replication.status.BackfillProgress;
-import io.runflat.replication.status.BrokerStatus;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +27,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Runs the planner and the executor against metadata in which each requested reassignment completes at once. */
@@ -40,31 +35,6 @@ class MoveRedirectionTest {
 
     private final TreeMap<Integer, BrokerInfo> brokers = new TreeMap<>();
     private final List<PartitionInfo> partitions = new ArrayList<>();
-    private final Set<DirectoryId> nearlyFullIds = new HashSet<>();
-    private final SpareSpaceMonitor spaceMonitor = new SpareSpaceMonitor(this::readStatuses);
-    private final List<String> progressLines = new ArrayList<>();
-    private Runnable progressAction = () -> {};
-
-    @Test
-    void drainRedirectsAMoveThatExhaustsTheSpareSpaceOfItsDestination() throws InterruptedException {
-        List.of(1, 2, 3).forEach(id -> addBroker(id, createDirectory(id, DirectoryHealth.HEALTHY)));
-        partitions.add(createPartition(List.of(1, 2), List.of(2)));
-        progressAction = () -> nearlyFullIds.add(new DirectoryId(2));
-
-        assertThat(drainFirstBroker()).isTrue();
-        assertThat(partitions.getFirst().replicas()).containsExactly(3);
-    }
-
-    @Test
-    void drainNamesItsOnlyDestinationIfThatHasNoSpareSpace() throws InterruptedException {
-        List.of(1, 2).forEach(id -> addBroker(id, createDirectory(id, DirectoryHealth.HEALTHY)));
-        partitions.add(createPartition(List.of(1, 2), List.of(2)));
-        nearlyFullIds.add(new DirectoryId(2));
-        progressAction = () -> partitions.set(0, createPartition(List.of(2), List.of()));
-
-        assertThat(drainFirstBroker()).isTrue();
-        assertThat(progressLines.getFirst()).endsWith("waits for broker 2, whose directory is full or nearly full");
-    }
 
     @Test
     void rebalanceEndsBalancedAfterARedirectionFromOneFullDirectoryOfTwo() throws InterruptedException {
@@ -76,10 +46,6 @@ class MoveRedirectionTest {
         assertThat(executePlan((image, expectedIds) -> ReassignmentPlanner.planRebalance(image, WIDTH, expectedIds)))
                 .isTrue();
         assertThat(partitions).map(PartitionInfo::replicas).containsExactlyInAnyOrder(List.of(1), List.of(2));
-    }
-
-    private boolean drainFirstBroker() throws InterruptedException {
-        return executePlan((image, expectedIds) -> ReassignmentPlanner.planDrain(image, WIDTH, 1, expectedIds));
     }
 
     private boolean executePlan(BiFunction<ClusterImage, Set<Integer>, List<Move>> planMoves)
@@ -94,10 +60,7 @@ class MoveRedirectionTest {
                 planner,
                 4,
                 NamedPartition::isReassigning,
-                line -> {
-                    progressLines.add(line);
-                    progressAction.run();
-                });
+                _ -> {});
         return executor.executeMoves(Duration.ofSeconds(30).toNanos());
     }
 
@@ -115,21 +78,7 @@ class MoveRedirectionTest {
         var topic = new TopicInfo(new TopicId(1, 1), "events", TopicConfig.DEFAULT, List.copyOf(partitions));
         var image = new ClusterImage(
                 1, 1, brokers, new TreeMap<>(Map.of(topic.id(), topic)), new TreeMap<>(Map.of(topic.name(), topic)));
-        return spaceMonitor.markFullDirectories(
-                new ClusterState(image, new DescribeQuorumRequest().createErrorResponse(ControllerError.NONE)));
-    }
-
-    private Map<Integer, BrokerStatus> readStatuses(Collection<BrokerInfo> queriedBrokers) {
-        return queriedBrokers.stream().collect(Collectors.toMap(BrokerInfo::id, this::createStatus));
-    }
-
-    private BrokerStatus createStatus(BrokerInfo broker) {
-        return new BrokerStatus(
-                broker.directories().stream()
-                        .map(BrokerInfo.Directory::id)
-                        .map(id -> new BrokerStatus.Directory(id, "/data", !nearlyFullIds.contains(id)))
-                        .toList(),
-                new BackfillProgress(List.of(), 0));
+        return new ClusterState(image, new DescribeQuorumRequest().createErrorResponse(ControllerError.NONE));
     }
 
     private void addBroker(int id, BrokerInfo.Directory... directories) {
