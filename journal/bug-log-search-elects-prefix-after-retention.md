@@ -5,8 +5,18 @@ and deleted expired segments. After the loss was accepted, 170 or 180 of 200 new
 
 **Cause.** A log [wins over its prefix](bug-log-search-elects-empty-log.md) only if its start offset is at least that of the prefix.
 
-**Open.** No fix was implemented. Removing the condition would revert an acknowledged DeleteRecords, because an answer does not state why the start offset
-advanced, and `LogStartRestoration` lowers a follower's start offset to the winner's. The winner must instead adopt the prefix's start offset, which an election does not transmit.
+**Fix.** The response to the longer log's answer carries the prefix's start offset. The broker applies it, and reports it once it is durable.
+The search waits for that report, so the condition holds at the election.
 
-**Test.** `LogSearchTest.logWinsOverItsPrefixWithAHigherStartOffset` is expected to fail. A fix must also replace the deletion case of
-`longerLogLosesIfItDivergesOrMissedADeletion` with a check of the winner's start offset.
+**Rejected.** Removing the condition would revert an acknowledged DeleteRecords, because `LogStartRestoration` lowers a follower's start offset to the winner's.
+
+**Limits.** A forced election does not wait: between the answers and the report of the deletion, it still elects the prefix.
+The deletion precedes the end of the search, so a log may apply it and then lose to one that answers later.
+A log with the highest position still adopts no start offset, so it reverts a lower log's deletion like any forced election. A forced run showed that
+with positions (1, 300) and (1, 180). Adopting there could repeat a deletion that an earlier forced election has discarded.
+
+**Tests.** `LogSearchTest.logWinsOverItsPrefixWithAHigherStartOffset` and `RetainedLogTest.deletionOfALogSearchIsDurableOnceReported` fail without the fix.
+`forcedElectionExcludesALogThatMissedADeletion` replaces the deletion case of `longerLogLosesIfItDiverges`.
+The reproduction on real processes passes, as does a variant with DeleteRecords on the prefix with the higher epoch, in which no deleted record is served.
+
+**Cost.** One optional field in the response. Such a search takes at least one further report, which brokers send every 250 ms.

@@ -331,28 +331,47 @@ class LogSearchTest {
     }
 
     @Test
-    @ExpectedToFail(value = "log-search-elects-prefix-after-retention", withExceptions = AssertionError.class)
     void logWinsOverItsPrefixWithAHigherStartOffset() {
         EpochMarker commonMarker = new EpochMarker(0, 0, 7);
         reportMarkers(1, new LogPosition(3, 100), 50, commonMarker);
         reportMarkers(2, new LogPosition(0, 300), 0, commonMarker);
         completeSearch(1, 2, 3, 4);
+        PartitionInfo partition = cluster.getPartition(partitionId);
+        assertThat(partition.recovering()).isTrue();
+        assertThat(reportMarkers(2, new LogPosition(0, 300), 0, commonMarker).deletions())
+                .containsExactly(new ReportPositionsRequest.Deletion(
+                        partitionId, partition.leaderEpoch(), cluster.getBroker(2).directory.id, 50, 100));
+
+        reportMarkers(2, new LogPosition(0, 300), 50, commonMarker);
+        completeSearch(2);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
     }
 
     @Test
-    void longerLogLosesIfItDivergesOrMissedADeletion() {
+    void forcedElectionExcludesALogThatMissedADeletion() {
+        reportMarkers(1, new LogPosition(3, 100), 60, new EpochMarker(1, 50, 8));
+        reportMarkers(4, new LogPosition(1, 200), 50, new EpochMarker(1, 50, 8));
+
+        var target = new ElectLeadersRequest.Target(
+                partitionId, cluster.getPartition(partitionId).leaderEpoch());
+        cluster.send(new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, List.of(target), false));
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(1);
+    }
+
+    @Test
+    void longerLogLosesIfItDiverges() {
         reportMarkers(1, new LogPosition(3, 100), 60, new EpochMarker(1, 50, 8));
         reportMarkers(2, new LogPosition(0, 200), 60, new EpochMarker(0, 0, 7));
         reportMarkers(3, new LogPosition(1, 200), 60, new EpochMarker(1, 50, 9));
-        reportMarkers(4, new LogPosition(1, 200), 50, new EpochMarker(1, 50, 8));
         completeSearch(1, 2, 3, 4);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(1);
     }
 
-    private void reportMarkers(int brokerId, LogPosition position, long logStartOffset, EpochMarker... markers) {
+    private ReportPositionsRequest.Response reportMarkers(
+            int brokerId, LogPosition position, long logStartOffset, EpochMarker... markers) {
         TestBroker broker = cluster.getBroker(brokerId);
         var answer = new ReportPositionsRequest.Answer(
                 partitionId,
@@ -365,7 +384,7 @@ class LogSearchTest {
                 null,
                 null,
                 List.of(markers));
-        cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer)));
+        return cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer)));
     }
 
     private void restartWithKnownBrokers(int brokerId, Integer... knownBrokerIds) {

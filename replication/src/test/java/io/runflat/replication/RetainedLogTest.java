@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
+import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ReportPositionsRequest;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
@@ -188,6 +189,26 @@ class RetainedLogTest {
         assertThat(third.directory.getQuarantinedFileCount()).isZero();
     }
 
+    @Test
+    void deletionOfALogSearchIsDurableOnceReported() {
+        cluster.commitValues(1, 2, 3);
+        cluster.replicas.forEach(cluster::waitForCatchUp);
+        startLogSearch();
+        requestDeletion(cluster.leaderEpoch - 1);
+        cluster.scheduler.runForMs(1_000);
+        assertThat(leader.getLog().getStartOffset()).isZero();
+
+        requestDeletion(cluster.leaderEpoch);
+        cluster.waitUntil(() -> findLastReport(1).answers().getFirst().logStartOffset() == 1);
+        leader.crash();
+        leader.start();
+        assertThat(cluster.getBroker(3).getLog().getStartOffset()).isZero();
+        electAndAdmitThird(1);
+
+        assertThat(leader.getLog().getStartOffset()).isOne();
+        cluster.waitUntil(() -> cluster.getBroker(3).getLog().getStartOffset() == 1);
+    }
+
     /** The winner has epochs 0, 1 and 2. Broker 3 has epoch 0, and epoch 2 with another marker ID. */
     @Test
     void followerThatLacksTheEpochBeforeAConflictingMarkerCopiesTheWinner() {
@@ -281,6 +302,12 @@ class RetainedLogTest {
         cluster.electLeader(3, List.of(3, 4), 3, 4);
         cluster.commitValues(continuedValues);
         cluster.scheduler.runForMs(1_000);
+    }
+
+    private void requestDeletion(int leaderEpoch) {
+        var deletion = new ReportPositionsRequest.Deletion(
+                TestCluster.PARTITION_ID, leaderEpoch, leader.directory.getId(), 1, 2);
+        cluster.positionResponse = new ReportPositionsRequest.Response(ControllerError.NONE, List.of(deletion));
     }
 
     private void restartBrokers() {

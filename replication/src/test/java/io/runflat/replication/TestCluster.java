@@ -60,6 +60,9 @@ final class TestCluster implements ControllerChannel {
     List<Integer> unadmittedReplicas = List.of();
     /** If null, all replicas outside the ISR. */
     List<Integer> supersededReplicas;
+
+    /** If not null, answers every {@link ReportPositionsRequest}. */
+    ReportPositionsRequest.Response positionResponse;
     /** Further partitions have the same state as the first. */
     int partitionCount = 1;
 
@@ -216,7 +219,10 @@ final class TestCluster implements ControllerChannel {
         } else {
             positionReports.add((ReportPositionsRequest) request);
         }
-        R response = request.createErrorResponse(proposalResult);
+        @SuppressWarnings("unchecked")
+        R response = request instanceof ReportPositionsRequest && positionResponse != null
+                ? (R) positionResponse
+                : request.createErrorResponse(proposalResult);
         callbackLoop.scheduleMs(1, () -> callback.accept(response));
     }
 }

@@ -10,6 +10,7 @@ import io.runflat.controller.protocol.ElectLeadersRequest.ReplicaPosition;
 import io.runflat.controller.protocol.Outcome;
 import io.runflat.controller.protocol.ReportPositionsRequest;
 import io.runflat.controller.protocol.ReportPositionsRequest.Answer;
+import io.runflat.controller.protocol.ReportPositionsRequest.Deletion;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.controller.validation.RefusalException;
 import io.runflat.metadata.AwaitedReplicas;
@@ -81,12 +82,10 @@ public final class RecoveryElections {
             @Nullable List<OffsetRange> missingRanges,
             long waitedMs,
             List<EpochMarker> markers) {
-        /** Returns whether this log continues after the last record of {@code other}, and has applied its deletions. */
+        /** Returns whether this log continues after the last record of {@code other}. */
         boolean extendsLog(Candidate other) {
             long endOffset = other.position.offset();
-            return position.offset() > endOffset
-                    && logStartOffset >= other.logStartOffset
-                    && (endOffset == 0 || hasSameMarkerBelow(other, endOffset));
+            return position.offset() > endOffset && (endOffset == 0 || hasSameMarkerBelow(other, endOffset));
         }
 
         private boolean hasSameMarkerBelow(Candidate other, long offset) {
@@ -105,6 +104,9 @@ public final class RecoveryElections {
                     .orElse(null);
         }
     }
+
+    /** {@code extension} continues {@code prefix}, but has a lower start offset. */
+    private record MissedDeletion(Candidate extension, Candidate prefix) {}
 
     private static final class Election {
         private final int leaderEpoch;
@@ -149,6 +151,7 @@ public final class RecoveryElections {
         if (!EpochChecks.isCurrentIncarnation(state, request.brokerId(), request.brokerEpoch())) {
             return request.createErrorResponse(ControllerError.STALE_BROKER_EPOCH);
         }
+        List<Deletion> deletions = new ArrayList<>();
         for (Answer answer : request.answers()) {
             PartitionInfo partition = state.findPartition(answer.partitionId());
             if (partition == null
@@ -164,14 +167,24 @@ public final class RecoveryElections {
                 election.brokersWithDiscardedFrame.add(request.brokerId());
             }
             // A log search advances with the time, since it also depends on the brokers that have no log.
-            if (!partition.isSearchingLogs() && advanceElection(answer.partitionId(), election, 0)) {
+            if (partition.isSearchingLogs()) {
+                MissedDeletion missed = findMissedDeletion(collectCandidates(partition, election));
+                if (missed != null && missed.extension().brokerId() == request.brokerId()) {
+                    deletions.add(new Deletion(
+                            answer.partitionId(),
+                            answer.leaderEpoch(),
+                            answer.directoryId(),
+                            missed.prefix().logStartOffset(),
+                            missed.prefix().position().offset()));
+                }
+            } else if (advanceElection(answer.partitionId(), election, 0)) {
                 elections.remove(answer.partitionId());
             }
         }
         if (request.search() != null) {
             searchProgress.addReport(request.brokerId(), request.brokerEpoch(), request.search());
         }
-        return new ReportPositionsRequest.Response(ControllerError.NONE);
+        return new ReportPositionsRequest.Response(ControllerError.NONE, deletions.isEmpty() ? null : deletions);
     }
 
     /** A broker that has applied entries which the metadata lacks may hold a newer log than any registered one. */
@@ -250,6 +263,9 @@ public final class RecoveryElections {
     private boolean advanceSearch(
             PartitionId partitionId, PartitionInfo partition, Election election, List<Candidate> candidates) {
         if (searchProgress.isComplete(election.metadataVersion) && hasQuorum(partition, candidates)) {
+            if (findMissedDeletion(candidates) != null) {
+                return false;
+            }
             partitions.writeChange(partitionId, createElection(partition, candidates, /* isForced= */ true));
             return true;
         }
@@ -373,14 +389,31 @@ public final class RecoveryElections {
 
     /**
      * Controllers that continued from an old disk may have elected an outdated replica, whose epoch marker then outranks
-     * acknowledged records. A log that extends the highest one discards only such markers, so it wins instead.
+     * acknowledged records. A log that extends the highest one discards only such markers, so it wins instead, once it has
+     * applied the same deletions.
      */
     private static Candidate chooseSearchWinner(List<Candidate> candidates) {
         Candidate highest = Collections.max(candidates, CANDIDATE_ORDER);
         List<Candidate> extensions = candidates.stream()
-                .filter(candidate -> candidate.extendsLog(highest))
+                .filter(candidate ->
+                        candidate.extendsLog(highest) && candidate.logStartOffset() >= highest.logStartOffset())
                 .toList();
         return extensions.isEmpty() ? highest : chooseSearchWinner(extensions);
+    }
+
+    /** Returns the first deletion that excludes a highest extension from {@link #chooseSearchWinner}, or null. */
+    private static @Nullable MissedDeletion findMissedDeletion(List<Candidate> candidates) {
+        Candidate prefix = null;
+        for (Candidate candidate :
+                candidates.stream().sorted(CANDIDATE_ORDER.reversed()).toList()) {
+            if (prefix == null || candidate.extendsLog(prefix)) {
+                if (prefix != null && candidate.logStartOffset() < prefix.logStartOffset()) {
+                    return new MissedDeletion(candidate, prefix);
+                }
+                prefix = candidate;
+            }
+        }
+        return null;
     }
 
     private static boolean hasQuorum(PartitionInfo partition, List<Candidate> candidates) {

@@ -6,6 +6,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.controller.protocol.ReportPositionsRequest;
 import io.runflat.controller.protocol.ReportPositionsRequest.Answer;
+import io.runflat.controller.protocol.ReportPositionsRequest.Deletion;
 import io.runflat.controller.protocol.ReportPositionsRequest.Search;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
@@ -45,6 +46,9 @@ final class PositionReporter {
     private final int shardIndex;
     private final int shardCount;
     private final Ticker.Task reportTask;
+    /** The previous start offset of each log whose {@link Deletion} is not durable yet. */
+    private final Map<PartitionLog, Long> previousStartOffsets = new HashMap<>();
+
     private Map<ElectionId, Long> startTimesMs = new HashMap<>();
     private long nextReportTimeMs;
     private boolean requestInFlight;
@@ -86,11 +90,7 @@ final class PositionReporter {
         startTimesMs = new HashMap<>();
         ClusterImage image = shard.getImage();
         isSearching = isSearching && image.hasLogSearch();
-        List<Answer> answers = Stream.concat(
-                        replicas.values().stream().map(Replica::getState),
-                        isSearching ? findUnusedLogs(image) : Stream.empty())
-                .filter(replica ->
-                        replica.getInfo().recovering() && replica.getDirectory().getHealth() != DirectoryHealth.FAILED)
+        List<Answer> answers = findRecoveringLogs(image)
                 .map(replica -> createAnswer(replica, previousStartTimesMs))
                 .toList();
         if (answers.isEmpty() && !isSearching) {
@@ -103,8 +103,46 @@ final class PositionReporter {
                 shard.getBrokerEpoch(),
                 answers,
                 isSearching ? new Search(image.version(), shardIndex, shardCount, logs.listKnownBrokerIds()) : null);
-        controller.send(request, REQUEST_TIMEOUT_MS, shard.getLoop(), _ -> requestInFlight = false);
+        controller.send(request, REQUEST_TIMEOUT_MS, shard.getLoop(), response -> {
+            requestInFlight = false;
+            if (response.deletions() != null) {
+                applyDeletions(response.deletions());
+            }
+        });
         return true;
+    }
+
+    private void applyDeletions(List<Deletion> deletions) {
+        Map<ElectionId, Deletion> deletionsByElection = new HashMap<>();
+        deletions.forEach(deletion ->
+                deletionsByElection.put(new ElectionId(deletion.partitionId(), deletion.leaderEpoch()), deletion));
+        for (ReplicaState replica : findRecoveringLogs(shard.getImage()).toList()) {
+            Deletion deletion = deletionsByElection.get(
+                    new ElectionId(replica.getId(), replica.getInfo().leaderEpoch()));
+            if (deletion != null
+                    && deletion.directoryId().equals(replica.getDirectory().getId())) {
+                applyDeletion(replica.getLog(), deletion);
+            }
+        }
+    }
+
+    private void applyDeletion(PartitionLog log, Deletion deletion) {
+        if (deletion.logStartOffset() <= log.getStartOffset() || previousStartOffsets.containsKey(log)) {
+            return;
+        }
+        if (log.getCommittedOffset() < deletion.logStartOffset()) {
+            log.advanceCommittedOffset(deletion.prefixEndOffset());
+        }
+        previousStartOffsets.put(log, log.getStartOffset());
+        log.advanceStartOffset(deletion.logStartOffset(), () -> previousStartOffsets.remove(log));
+    }
+
+    private Stream<ReplicaState> findRecoveringLogs(ClusterImage image) {
+        return Stream.concat(
+                        replicas.values().stream().map(Replica::getState),
+                        isSearching ? findUnusedLogs(image) : Stream.empty())
+                .filter(replica ->
+                        replica.getInfo().recovering() && replica.getDirectory().getHealth() != DirectoryHealth.FAILED);
     }
 
     private Stream<ReplicaState> findUnusedLogs(ClusterImage image) {
@@ -133,7 +171,8 @@ final class PositionReporter {
                 replica.getInfo().leaderEpoch(),
                 replica.getDirectory().getId(),
                 replica.getLog().getEndPosition(),
-                replica.getLog().getStartOffset(),
+                previousStartOffsets.getOrDefault(
+                        replica.getLog(), replica.getLog().getStartOffset()),
                 !replica.isComplete(),
                 listMissingRanges(replica.getLog()),
                 replica.getDirectory().hasDiscardedFrame(),
