@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QuotaTest {
     private static final int BYTES_PER_SECOND = 100_000;
@@ -427,6 +428,22 @@ class QuotaTest {
         broker.scheduler.runForMs(1_000_000);
 
         assertThat(batchCount).isBetween(150, 225);
+    }
+
+    @Test
+    @ExpectedToFail(value = "pipelined-burst-blocks-new-producers", withExceptions = AssertionError.class)
+    void pipelinedBurstDoesNotDelayAFirstRequestBeyondItsTimeout() {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND / 10);
+        produceBytes(broker.connectClient(), BYTES_PER_SECOND / 2);
+        sendBatches(connectSoftware("apache-kafka-java"), 5, 2 * BYTES_PER_SECOND);
+        broker.scheduler.runForMs(5_000);
+
+        sendBatches(broker.connectClient(), 1, 10);
+        broker.scheduler.runForMs(29_000);
+        int batchCount = broker.getPartition(topic, 0).batches.size();
+        broker.scheduler.runForMs(400_000);
+
+        assertThat(batchCount).isEqualTo(7);
     }
 
     /** Causes a deficit of 200 s at a tenth of {@link #BYTES_PER_SECOND}. */
