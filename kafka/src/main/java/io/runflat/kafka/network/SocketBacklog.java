@@ -33,6 +33,12 @@ final class SocketBacklog {
     /** For how long in total the broker has waited for input since the first read. */
     private long idleNanos;
 
+    /** The suspension that followed the last read that emptied the socket. */
+    private long suspensionNanos;
+
+    /** The bytes since that read. */
+    private long queuedByteCount;
+
     /** Records whether the broker reads the socket from now on. */
     void setReading(boolean isReading, Clock clock) {
         if (isReading && !reading) {
@@ -49,18 +55,27 @@ final class SocketBacklog {
      */
     void recordRead(long nowNanos, long delayNanos, int byteCount, boolean isBufferFull, boolean continuesFrame) {
         if (reading && !lastBufferFull) {
+            suspensionNanos = readableSinceNanos - lastReadNanos;
+            queuedByteCount = 0;
             idleNanos += Math.max(nowNanos - delayNanos - readableSinceNanos, 0);
         }
         boolean followsFullBuffer = lastBufferFull && nowNanos - delayNanos - lastReadNanos <= MAX_READ_GAP_NANOS;
         boolean refillsWindow = !lastBufferFull && readByteCount >= MIN_WINDOW_BYTES && idleNanos <= MAX_IDLE_NANOS;
         if (!active || !(followsFullBuffer || refillsWindow || continuesFrame) || readByteCount >= MAX_BYTES) {
             idleNanos = 0;
+            suspensionNanos = 0;
             active = delayNanos > 0;
             startNanos = nowNanos - delayNanos;
             firstReadNanos = nowNanos;
             readByteCount = 0;
         }
         readByteCount += byteCount;
+        queuedByteCount += byteCount;
+        if (!isBufferFull && queuedByteCount < MIN_WINDOW_BYTES) {
+            // The window was open throughout the suspension, so the client had nothing more to send.
+            idleNanos += suspensionNanos;
+            suspensionNanos = 0;
+        }
         lastReadNanos = nowNanos;
         readableSinceNanos = nowNanos;
         lastBufferFull = isBufferFull;

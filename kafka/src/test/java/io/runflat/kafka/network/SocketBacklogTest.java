@@ -7,6 +7,7 @@ import io.runflat.testkit.SimulationScheduler;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SocketBacklogTest {
     private final SocketBacklog backlog = new SocketBacklog();
@@ -22,9 +23,15 @@ final class SocketBacklogTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100000, 0, 40, true", "100000, 900, 40, true", "100000, 0, 60, false", "1000, 0, 1, false"})
+    @CsvSource({
+        "100000, 0, 40, 1, true",
+        "100000, 900, 40, 100000, true",
+        "100000, 900, 0, 1000, false",
+        "100000, 0, 60, 1, false",
+        "1000, 0, 1, 1, false"
+    })
     void backlogThatMayHaveFilledTheWindowLastsUntilTheSocketWasIdle(
-            int byteCount, long suspensionMs, long idleMs, boolean continues) {
+            int byteCount, long suspensionMs, long idleMs, int laterByteCount, boolean continues) {
         SimulationScheduler scheduler = new SimulationScheduler(1);
         SimulatedProcess process = scheduler.createProcess("broker");
         long startNanos = process.getMonotonicNanos() - 900;
@@ -34,11 +41,36 @@ final class SocketBacklogTest {
             scheduler.runForMs(suspensionMs);
             backlog.setReading(true, process);
             scheduler.runForMs(idleMs);
-            backlog.recordRead(process.getMonotonicNanos(), 0, 1, false, false);
+            backlog.recordRead(process.getMonotonicNanos(), 0, laterByteCount, false, false);
         }
 
         long nowNanos = process.getMonotonicNanos();
         assertThat(backlog.getDelayNanos(nowNanos)).isEqualTo(continues ? nowNanos - startNanos : 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "busy-connection-keeps-backlog-age", withExceptions = AssertionError.class)
+    void newRequestsThatKeepHalfOfTheWindowInFlightEndTheBacklog() {
+        backlogThatMayHaveFilledTheWindowLastsUntilTheSocketWasIdle(100_000, 900, 0, 40_000, false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100000, 1900", "1000, 900"})
+    void secondDelayContinuesOnlyALargeBacklog(int byteCount, long expectedNanos) {
+        backlog.recordRead(1_000, 900, byteCount, false, false);
+        backlog.recordRead(2_000, 900, 1, false, false);
+
+        assertThat(backlog.getDelayNanos(2_000)).isEqualTo(expectedNanos);
+    }
+
+    /** The client sends at 950, and the rest of its request arrives when the window opens. */
+    @Test
+    @ExpectedToFail(value = "large-request-loses-its-age", withExceptions = AssertionError.class)
+    void requestAboveTheWindowFromTheEndOfAPauseIsNewerThanThePause() {
+        backlog.recordRead(1_000, 900, 64 << 10, false, false);
+        backlog.recordRead(1_001, 0, 64 << 10, false, true);
+
+        assertThat(backlog.getDelayNanos(1_001)).isLessThan(901);
     }
 
     @Test
