@@ -8,4 +8,4 @@
 
 **Test.** `MembershipApisTest.fetchOfAPositionInADeletedTopicFailsRetriablyIfTheLeaderIsUnreachable` replaces a test that required the old position.
 
-**Cost.** While such a partition has no reachable leader, only Java consumers can fetch that group's offsets, also for its other partitions.
+**Cost.** While such a partition has no reachable leader, only Java consumers can fetch its offset.

@@ -34,6 +34,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -160,16 +161,19 @@ public final class GroupCoordinators {
     }
 
     /**
-     * Like {@link #fetchOffsets}, but replaces each position in a deleted topic with the log start of its successor. It fails
+     * Like {@link #fetchOffsets}, but replaces each requested position in a deleted topic with the log start of its successor. It fails
      * retriably if a partition's leader does not answer, because a consumer can skip records from any other offset.
      */
-    public void fetchValidatedOffsets(String groupId, Consumer<GroupOffsets> callback) {
+    public void fetchValidatedOffsets(
+            String groupId, Predicate<PartitionId> isRequested, Consumer<GroupOffsets> callback) {
         fetchOffsets(groupId, offsets -> {
-            if (offsets.predecessorPartitions().isEmpty()) {
+            List<PartitionId> partitionIds =
+                    offsets.predecessorPartitions().stream().filter(isRequested).toList();
+            if (partitionIds.isEmpty()) {
                 callback.accept(offsets);
             } else {
-                logStarts.findStartOffsets(offsets.predecessorPartitions(), startOffsets -> {
-                    boolean isComplete = offsets.predecessorPartitions().stream()
+                logStarts.findStartOffsets(partitionIds, startOffsets -> {
+                    boolean isComplete = partitionIds.stream()
                             .allMatch(id -> startOffsets.containsKey(id)
                                     || shards.getImage().findPartition(id) == null);
                     callback.accept(

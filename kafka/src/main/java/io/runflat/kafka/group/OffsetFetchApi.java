@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
@@ -73,10 +74,12 @@ final class OffsetFetchApi implements ApiFamily {
                 new MultiGroupRequest.Call<GroupOffsets>(
                         AclOperation.DESCRIBE,
                         (groupId, callback) -> {
-                            if (isValidatingConsumer(request, Objects.requireNonNull(groups.get(groupId)), context)) {
+                            OffsetFetchRequestGroup group = Objects.requireNonNull(groups.get(groupId));
+                            if (isValidatingConsumer(request, group, context)) {
                                 coordinators.fetchOffsets(groupId, callback);
                             } else {
-                                coordinators.fetchValidatedOffsets(groupId, callback);
+                                coordinators.fetchValidatedOffsets(
+                                        groupId, createPartitionFilter(group, context), callback);
                             }
                         },
                         GroupOffsets::offsetCount,
@@ -103,6 +106,24 @@ final class OffsetFetchApi implements ApiFamily {
         return context.getClientSoftware().validatesCommittedOffsets()
                 && request.requireStable()
                 && group.topics() != null;
+    }
+
+    private Predicate<PartitionId> createPartitionFilter(OffsetFetchRequestGroup group, RequestContext context) {
+        if (group.topics() == null) {
+            return _ -> true;
+        }
+        ClusterImage image = shards.getImage();
+        Permissions permissions = context.getPermissions();
+        Set<PartitionId> partitionIds = new HashSet<>();
+        for (OffsetFetchRequestTopics topic : group.topics()) {
+            ResolvedTopic resolved = ResolvedTopic.resolveTopic(
+                    image, permissions, AclOperation.DESCRIBE, topic.name(), topic.topicId());
+            topic.partitionIndexes().stream()
+                    .map(resolved::findPartitionId)
+                    .filter(Objects::nonNull)
+                    .forEach(partitionIds::add);
+        }
+        return partitionIds::contains;
     }
 
     private static OffsetFetchRequestGroup convertToGroup(OffsetFetchRequestData request) {

@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.runflat.groups.GroupCluster;
 import io.runflat.groups.model.GroupError;
-import io.runflat.groups.model.GroupOffsets;
 import io.runflat.groups.model.GroupPosition;
 import io.runflat.kafka.protocol.ClientSoftware;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
@@ -198,11 +196,26 @@ class MembershipApisTest {
     @Test
     void fetchOfAPositionInADeletedTopicFailsRetriablyIfTheLeaderIsUnreachable() {
         commitWithUnreachableLeader();
-        CompletableFuture<GroupOffsets> result = new CompletableFuture<>();
 
-        cluster.getBroker(0).fetchValidatedOffsets(GROUP_ID, result::complete);
+        assertThat(fetchErrorCode(0)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+    }
 
-        assertThat(cluster.awaitResult(result).error()).isEqualTo(GroupError.COORDINATOR_LOAD_IN_PROGRESS);
+    @Test
+    void positionInADeletedTopicDoesNotFailAFetchOfAnotherPartition() {
+        commitWithUnreachableLeader();
+
+        assertThat(fetchErrorCode(1)).isEqualTo(Errors.NONE.code());
+    }
+
+    private short fetchErrorCode(int partitionIndex) {
+        var topic = new OffsetFetchRequestData.OffsetFetchRequestTopic()
+                .setName("orders")
+                .setPartitionIndexes(List.of(partitionIndex));
+        var request = new OffsetFetchRequestData()
+                .setGroupId(GROUP_ID)
+                .setTopics(List.of(topic))
+                .setRequireStable(true);
+        return client.sendRequest(request, 7, OffsetFetchResponseData.class).errorCode();
     }
 
     @Test
