@@ -8,6 +8,6 @@
 
 **Test.** `ImpairmentTest.faultIsDemotedAtOnceAfterALinkDelayThatMovedHasEnded` fails without the fix.
 
-**Cost.** A bulk load that pauses for 10 s demotes a leader again.
+**Cost.** A bulk load that pauses for 10 s demotes a leader again. Another tester counted 5 and 6 demotions in 110 s of such bursts, against 1 and 3.
 
 **Still open.** The controller does not know the load on a link, so a fault that moves directly to a successor is exempt: `faultThatDirectlyFollowsALinkDelayThatMovedIsDemotedAtOnce` is expected to fail.

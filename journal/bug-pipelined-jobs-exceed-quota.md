@@ -11,3 +11,4 @@
 **Test.** `QuotaTest.requestsThatArePipelinedBehindOverdueOnesStayWithinTheRate` fails without the fix.
 
 **Cost.** New producers wait longer, and time out if together they keep exceeding the quota.
+Jobs that stay connected share the paced half with the open producer, so a lasting overload by them still makes it time out.

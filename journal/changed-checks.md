@@ -235,3 +235,4 @@ Testers (models) who did not write these changes read them, and did not run them
 - The simulator's `RetentionChecker` is looser by the gap batches, like the rule that it checks. It measures them with the product's function, and does not bound them.
 - `MembershipApisTest` fetches positions in a deleted topic with a consumer's request, so it no longer covers a fetch of all topics by clients other than Java.
 - The changed tests of quotas, deferred handovers, demotion, log searches, repairs and ISR admission are as strict or stricter.
+- Reviews found the rewritten `SocketBacklogTest` and the test of an unreachable leader's offset fetch weaker. The omitted assertions and the wire request were restored.
