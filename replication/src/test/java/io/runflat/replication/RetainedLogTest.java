@@ -290,6 +290,38 @@ class RetainedLogTest {
         assertThat(cluster.getBroker(3).readCommitted()).isEqualTo(leader.readCommitted());
     }
 
+    @Test
+    void followerCopiesTheWinnerAfterAnEpochStartedAtTwoOffsets() {
+        startEpochAtTwoOffsets(101, 303);
+
+        electAndAdmitThird(1);
+
+        assertThat(cluster.getBroker(3).readCommitted()).containsExactly(1L, 10L);
+    }
+
+    /** The high watermark equals the follower's end offset, which excludes a tail join, as the offsets topic does. */
+    @Test
+    @ExpectedToFail(value = "reused-epoch-without-id-loops-follower", withExceptions = AssertionError.class)
+    void followerCopiesTheWinnerAfterAnEpochStartedAtTwoOffsetsWithoutMarkerIds() {
+        startEpochAtTwoOffsets(EpochMarker.UNKNOWN_ID, EpochMarker.UNKNOWN_ID);
+
+        electAndAdmitThird(1);
+
+        assertThat(cluster.getBroker(3).readCommitted()).containsExactly(1L, 10L);
+    }
+
+    /** Starts a log search in which epoch 1 has no records, and starts at offset 2 on broker 1 and at offset 1 on broker 3. */
+    private void startEpochAtTwoOffsets(long leaderMarkerId, long followerMarkerId) {
+        cluster.commitValues(1);
+        cluster.replicas.forEach(cluster::waitForCatchUp);
+        startLogSearch();
+        ByteBuf batch = leader.createBatch(10, -1, -1, -1);
+        RecordBatches.setPosition(batch, 0, 0, 1);
+        leader.getLog().appendBatch(batch, 0, TestBroker.BATCH_SIZE);
+        leader.getLog().appendMarker(1, leaderMarkerId);
+        cluster.getBroker(3).getLog().appendMarker(1, followerMarkerId);
+    }
+
     /** The lost entries give leader epoch 1 to broker 1, and controllers that continue from an old disk give it to broker 3. */
     private void forkHistories(long[] lostValues, long[] continuedValues) {
         cluster.replicas = List.of(1, 2, 3, 4);
