@@ -13,7 +13,7 @@ The search waits for that report, so the condition holds at the election.
 **Limits.** A forced election does not wait: between the answers and the report of the deletion, it still elects the prefix.
 The deletion precedes the end of the search, so a log may apply it and then lose to one that answers later.
 A log with the highest position still adopts no start offset, so it reverts a lower log's deletion like any forced election. A forced run showed that
-with positions (1, 300) and (1, 180). Adopting there could repeat a deletion that an earlier forced election has discarded.
+with positions (1, 300) and (1, 180). Adopting there could repeat a deletion that an earlier forced election has discarded. `highestLogAppliesTheDeletionOfItsPrefix` is expected to fail.
 
 **Tests.** `LogSearchTest.logWinsOverItsPrefixWithAHigherStartOffset` and `RetainedLogTest.deletionOfALogSearchIsDurableOnceReported` fail without the fix.
 `forcedElectionExcludesALogThatMissedADeletion` replaces the deletion case of `longerLogLosesIfItDiverges`.

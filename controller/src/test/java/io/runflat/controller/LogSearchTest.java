@@ -361,6 +361,36 @@ class LogSearchTest {
     }
 
     @Test
+    @ExpectedToFail(value = "forced-election-elects-prefix", withExceptions = AssertionError.class)
+    void forcedElectionAfterARestartOfTheSearchWinnerDoesNotElectItsPrefix() {
+        EpochMarker commonMarker = new EpochMarker(0, 0, 7);
+        reportMarkers(1, new LogPosition(3, 100), 0, commonMarker);
+        reportMarkers(2, new LogPosition(0, 300), 0, commonMarker);
+        reportMarkers(3, new LogPosition(0, 299), 0, commonMarker);
+        completeSearch(1, 2, 3, 4);
+        cluster.crashBroker(2);
+        cluster.restartBroker(2);
+        reportMarkers(1, new LogPosition(3, 100), 0, commonMarker);
+        reportMarkers(2, new LogPosition(0, 300), 0, commonMarker);
+
+        var target = new ElectLeadersRequest.Target(
+                partitionId, cluster.getPartition(partitionId).leaderEpoch());
+        cluster.send(new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, List.of(target), false));
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "log-search-elects-prefix-after-retention", withExceptions = AssertionError.class)
+    void highestLogAppliesTheDeletionOfItsPrefix() {
+        EpochMarker commonMarker = new EpochMarker(0, 0, 7);
+        reportMarkers(1, new LogPosition(0, 100), 50, commonMarker);
+
+        assertThat(reportMarkers(2, new LogPosition(0, 300), 0, commonMarker).deletions())
+                .hasSize(1);
+    }
+
+    @Test
     void longerLogLosesIfItDiverges() {
         reportMarkers(1, new LogPosition(3, 100), 60, new EpochMarker(1, 50, 8));
         reportMarkers(2, new LogPosition(0, 200), 60, new EpochMarker(0, 0, 7));
