@@ -18,6 +18,9 @@ final class SocketBacklog {
     /** Covers the round trips in which that input arrives. The pauses of a client that sends new requests soon add up to it. */
     private static final long MAX_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** Input that is read this soon after a suspension was already in the socket. */
+    private static final long MAX_POLL_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     /** A shorter suspension of reads is not reported as a delay. */
     private static final long MAX_READ_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(ClientActivity.MAX_READ_DELAY_MS);
 
@@ -64,8 +67,13 @@ final class SocketBacklog {
         if (!active || !(followsFullBuffer || refillsWindow || continuesFrame) || readByteCount >= MAX_BYTES) {
             idleNanos = 0;
             suspensionNanos = 0;
-            active = delayNanos > 0;
-            startNanos = nowNanos - delayNanos;
+            boolean waitedInSuspension = readByteCount > 0
+                    && (lastBufferFull || isBufferFull)
+                    && readableSinceNanos != lastReadNanos
+                    && nowNanos - delayNanos - readableSinceNanos <= MAX_POLL_LATENCY_NANOS;
+            long waitNanos = waitedInSuspension ? Math.max(delayNanos, nowNanos - lastReadNanos) : delayNanos;
+            active = waitNanos > 0;
+            startNanos = nowNanos - waitNanos;
             firstReadNanos = nowNanos;
             readByteCount = 0;
         }

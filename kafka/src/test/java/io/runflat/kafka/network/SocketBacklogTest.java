@@ -73,6 +73,23 @@ final class SocketBacklogTest {
         assertThat(backlog.getDelayNanos(1_001)).isLessThan(901);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 0, 3000", "false, 0, 0", "true, 100, 0"})
+    void shortSuspensionsAddUpIfInputWaitsAfterEach(boolean isBufferFull, long idleMs, long expectedDelayMs) {
+        SimulationScheduler scheduler = new SimulationScheduler(1);
+        SimulatedProcess process = scheduler.createProcess("broker");
+        backlog.recordRead(process.getMonotonicNanos(), 0, 2_048, isBufferFull, false);
+        for (int readCount = 0; readCount < 10; readCount++) {
+            backlog.setReading(false, process);
+            scheduler.runForMs(300);
+            backlog.setReading(true, process);
+            scheduler.runForMs(idleMs);
+            backlog.recordRead(process.getMonotonicNanos(), 0, 2_048, isBufferFull, false);
+        }
+
+        assertThat(backlog.getDelayNanos(process.getMonotonicNanos())).isEqualTo(expectedDelayMs * 1_000_000);
+    }
+
     @Test
     void receiveTimeIsNoSendTimeWithUnreadInputOrAfterTheWindowHasOpened() {
         backlog.recordRead(1_000, 900, 2_048, true, false);
