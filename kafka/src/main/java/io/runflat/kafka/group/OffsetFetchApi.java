@@ -78,8 +78,7 @@ final class OffsetFetchApi implements ApiFamily {
                             if (isValidatingConsumer(request, group, context)) {
                                 coordinators.fetchOffsets(groupId, callback);
                             } else {
-                                coordinators.fetchValidatedOffsets(
-                                        groupId, createPartitionFilter(group, context), callback);
+                                coordinators.fetchValidatedOffsets(groupId, createPartitionFilter(group), callback);
                             }
                         },
                         GroupOffsets::offsetCount,
@@ -108,16 +107,16 @@ final class OffsetFetchApi implements ApiFamily {
                 && group.topics() != null;
     }
 
-    private Predicate<PartitionId> createPartitionFilter(OffsetFetchRequestGroup group, RequestContext context) {
+    /** Ignores the ACLs, which can change before the response applies them. */
+    private Predicate<PartitionId> createPartitionFilter(OffsetFetchRequestGroup group) {
         if (group.topics() == null) {
             return _ -> true;
         }
         ClusterImage image = shards.getImage();
-        Permissions permissions = context.getPermissions();
         Set<PartitionId> partitionIds = new HashSet<>();
         for (OffsetFetchRequestTopics topic : group.topics()) {
             ResolvedTopic resolved = ResolvedTopic.resolveTopic(
-                    image, permissions, AclOperation.DESCRIBE, topic.name(), topic.topicId());
+                    image, Permissions.UNRESTRICTED, AclOperation.DESCRIBE, topic.name(), topic.topicId());
             topic.partitionIndexes().stream()
                     .map(resolved::findPartitionId)
                     .filter(Objects::nonNull)

@@ -7,7 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.runflat.groups.GroupCluster;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupPosition;
+import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.protocol.ClientSoftware;
+import io.runflat.metadata.security.Acl;
+import io.runflat.metadata.security.AclOperation;
+import io.runflat.metadata.security.AclSet;
+import io.runflat.metadata.security.ResourcePattern;
+import io.runflat.metadata.security.ResourceType;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -205,6 +211,20 @@ class MembershipApisTest {
         commitWithUnreachableLeader();
 
         assertThat(fetchErrorCode(1)).isEqualTo(Errors.NONE.code());
+    }
+
+    @Test
+    void positionOfADeniedTopicIsValidatedBecauseItsAclCanChangeDuringTheFetch() {
+        commitWithUnreachableLeader();
+        Acl groupAcl = new Acl(
+                new ResourcePattern(ResourceType.GROUP, GROUP_ID, false),
+                "User:reader",
+                "*",
+                AclOperation.DESCRIBE,
+                true);
+        client.permissions = new Permissions(new AclSet(List.of(groupAcl)), "User:reader", "127.0.0.1", false);
+
+        assertThat(fetchErrorCode(0)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
     }
 
     private short fetchErrorCode(int partitionIndex) {
