@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -21,6 +22,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -31,6 +33,9 @@ final class RecordLoads {
     private static final String BATCH_TOPIC = "stress-batches";
     private static final int BATCH_RECORD_COUNT = 1_500;
     private static final long FIRST_TIMESTAMP_MS = 1_000_000;
+
+    /** A segment may hold a sixteenth of its log's unflushed bytes regardless of {@code segment.bytes}. */
+    private static final int MAX_UNFLUSHED_BATCHES_PER_PARTITION = 16;
 
     private RecordLoads() {}
 
@@ -64,15 +69,18 @@ final class RecordLoads {
         int segmentCount = context.scaleCount(21_000);
         context.createTopicOnce(
                 new NewTopic(topic, partitionCount, (short) 1).configs(Map.of("segment.bytes", "1024")));
+        Uuid topicId = context.describeTopic(topic).topicId();
+        int maxUnflushedCount = MAX_UNFLUSHED_BATCHES_PER_PARTITION * partitionCount;
         try (KafkaProducer<byte[], byte[]> producer = createProducer(context, Map.of("batch.size", 0))) {
-            IntStream.range(0, segmentCount)
-                    .mapToObj(index ->
-                            producer.send(new ProducerRecord<>(topic, index % partitionCount, null, new byte[1_100])))
-                    .toList()
-                    .forEach(StressContext::waitForResult);
-        }
-        if (!Waits.waitUntilZero(StressContext.TIMEOUT, () -> Math.max(0, segmentCount - countDataFiles(context)))) {
-            throw new CommandException("The brokers did not write " + segmentCount + " segments");
+            for (int startIndex = 0; startIndex < segmentCount; startIndex += maxUnflushedCount) {
+                int endIndex = Math.min(segmentCount, startIndex + maxUnflushedCount);
+                IntStream.range(startIndex, endIndex)
+                        .mapToObj(index -> producer.send(
+                                new ProducerRecord<>(topic, index % partitionCount, null, new byte[1_100])))
+                        .toList()
+                        .forEach(StressContext::waitForResult);
+                waitForSegments(context, topicId, endIndex);
+            }
         }
         context.addAdminLoop(() -> {
             Waits.sleepFor(Duration.ofSeconds(1));
@@ -82,11 +90,21 @@ final class RecordLoads {
         });
     }
 
-    private static long countDataFiles(StressContext context) {
+    private static void waitForSegments(StressContext context, Uuid topicId, int expectedCount) {
+        if (!Waits.waitUntilZero(
+                StressContext.TIMEOUT, () -> Math.max(0, expectedCount - countDataFiles(context, topicId)))) {
+            throw new CommandException(
+                    "The brokers wrote " + countDataFiles(context, topicId) + " segments; expected " + expectedCount);
+        }
+    }
+
+    private static long countDataFiles(StressContext context, Uuid topicId) {
         LocalCluster cluster = context.getCluster();
+        String prefix = new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()).toString();
         return cluster.getBrokerIds().stream()
                 .flatMap(id -> LocalFiles.listTree(cluster.getNode(id).getDataDirectory()).stream())
-                .filter(file -> file.toString().endsWith(".log"))
+                .map(file -> String.valueOf(file.getFileName()))
+                .filter(name -> name.startsWith(prefix) && name.endsWith(".log"))
                 .count();
     }
 

@@ -21,6 +21,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartitionInfo;
 
 /** What a load uses to prepare a cluster and to register the clients that run during the measurement. */
@@ -81,13 +82,15 @@ final class StressContext implements AutoCloseable {
         return true;
     }
 
+    TopicDescription describeTopic(String topic) {
+        return Objects.requireNonNull(
+                waitForResult(admin.describeTopics(List.of(topic)).allTopicNames())
+                        .get(topic));
+    }
+
     /** Returns the partition indexes of {@code topic} by the ID of their leader. */
     Map<Integer, List<Integer>> groupPartitionsByLeader(String topic) {
-        return Objects.requireNonNull(
-                        waitForResult(admin.describeTopics(List.of(topic)).allTopicNames())
-                                .get(topic))
-                .partitions()
-                .stream()
+        return describeTopic(topic).partitions().stream()
                 .collect(Collectors.groupingBy(
                         partition -> partition.replicas().getFirst().id(),
                         Collectors.mapping(TopicPartitionInfo::partition, Collectors.toList())));
