@@ -9,6 +9,6 @@ On real processes, the target's consumer reads all 120 records and the lag is 12
 
 **Cost.** A lag that is computed from the metric includes the offsets below the log start.
 
-**Still open.** An admin client that names partitions and sets `requireStable` sends the same request as a consumer.
+**[Fixed later](bug-java-client-fetches-deleted-topic-position.md).** An admin client that names partitions and sets `requireStable` sends the same request as a consumer.
 
-**Tests.** `MembershipApisTest.javaAdminClientFetchesTheLogStartForAPositionInADeletedTopic` and `metricOfAPositionInADeletedTopicIsZero` fail without the fix.
+**Tests.** `MembershipApisTest.positionInADeletedTopicIsNeverServedUnvalidated` and `metricOfAPositionInADeletedTopicIsZero` fail without the fix.

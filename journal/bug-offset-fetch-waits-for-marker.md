@@ -10,6 +10,8 @@
 
 Still open: a leader with entries above its high watermark, as when brokers fail during a commit. Omitting such an entry is wrong if it was acknowledged, and serving it is wrong if a later election removes it. The leader cannot tell which applies.
 
+Not attempted: serving the groups that those entries do not change. That is safe, but needs a read above the high watermark, which `Partition` does not offer, and leaves the test's case open.
+
 **Test.** `FailoverTest`: `fetchesOffsetsAfterAnElectionWhileThePartitionRefusesWrites`, `replacedLeaderWithoutACommittedMarkerRefusesAFetch`, `servesNothingBeforeMarkerIsCommitted`. `fetchesOffsetsAboveTheKnownHighWatermarkWhileThePartitionRefusesWrites` is expected to fail.
 
 **Cost.** None.

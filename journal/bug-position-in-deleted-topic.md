@@ -20,12 +20,12 @@ No rule on epochs covers a commit without one, a tool that copies offsets with t
 Storing offset 0 would make a Java consumer reset its position once the log start has advanced.
 
 **Fix.** The commit is stored unchanged. It is marked if the name [had a predecessor](bug-new-topic-holds-first-batches.md) and a Java or librdkafka member commits an epoch below the topic's first.
-Java consumers fetch it unchanged, and all others fetch the [log start](bug-offset-zero-skips-whole-successor.md). OffsetForLeaderEpoch answers a predecessor's epoch with the new topic's first, so the position after a truncation is not marked.
+Java consumers fetched it unchanged until a [later fix](bug-java-client-fetches-deleted-topic-position.md), and all others fetch the [log start](bug-offset-zero-skips-whole-successor.md). OffsetForLeaderEpoch answers a predecessor's epoch with the new topic's first, so the position after a truncation is not marked.
 On real processes, the next kafka-python 2.3 or confluent-kafka 2.14 consumer read 58 of 100 records before, and now reads all.
 
 **Cost.** One byte per stored offset.
 
 **Still open.** Commits of other clients, without an epoch, or without a membership. The last cannot be distinguished from a tool's copy.
 
-**Tests.** `MembershipApisTest.membersPositionInADeletedTopicIsServedOnlyToClientsThatValidateIt` and `OffsetQueryTest.predecessorEpochEndsAtTheLogStartInTheFirstEpochOfTheSuccessor`.
+**Tests.** `MembershipApisTest.membersPositionInADeletedTopicIsReplacedForEveryClient` and `OffsetQueryTest.predecessorEpochEndsAtTheLogStartInTheFirstEpochOfTheSuccessor`.
 `OffsetApisTest.positionInADeletedTopicIsNotCommittedToItsSuccessor` is expected to fail.

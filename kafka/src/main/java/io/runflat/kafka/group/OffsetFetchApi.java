@@ -75,11 +75,7 @@ final class OffsetFetchApi implements ApiFamily {
                         AclOperation.DESCRIBE,
                         (groupId, callback) -> {
                             OffsetFetchRequestGroup group = Objects.requireNonNull(groups.get(groupId));
-                            if (isValidatingConsumer(request, group, context)) {
-                                coordinators.fetchOffsets(groupId, callback);
-                            } else {
-                                coordinators.fetchValidatedOffsets(groupId, createPartitionFilter(group), callback);
-                            }
+                            coordinators.fetchValidatedOffsets(groupId, createPartitionFilter(group), callback);
                         },
                         GroupOffsets::offsetCount,
                         GroupOffsets::createFailure),
@@ -94,17 +90,6 @@ final class OffsetFetchApi implements ApiFamily {
                             .build(version)
                             .data();
                 });
-    }
-
-    /**
-     * Returns whether the client detects a position in a deleted topic itself, and applies its reset policy. An admin client
-     * validates nothing. Unlike a consumer, it by default names no topics and does not require stable offsets.
-     */
-    private static boolean isValidatingConsumer(
-            OffsetFetchRequestData request, OffsetFetchRequestGroup group, RequestContext context) {
-        return context.getClientSoftware().validatesCommittedOffsets()
-                && request.requireStable()
-                && group.topics() != null;
     }
 
     /** Ignores the ACLs, which can change before the response applies them. */

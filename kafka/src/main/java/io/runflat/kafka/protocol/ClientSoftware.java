@@ -70,11 +70,6 @@ public enum ClientSoftware {
         return this == JAVA || this == LIBRDKAFKA;
     }
 
-    /** Returns whether the library's consumer checks a fetched offset's leader epoch for a truncation before it resumes there. */
-    public boolean validatesCommittedOffsets() {
-        return this == JAVA;
-    }
-
     private static ClientSoftware classifyName(String softwareName) {
         return switch (softwareName) {
             case "apache-kafka-java" -> JAVA;

@@ -50,7 +50,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A parameter is a JoinGroup version. The other APIs use the same version or their highest, so all are covered. */
 class MembershipApisTest {
@@ -170,7 +169,7 @@ class MembershipApisTest {
                 .isEmpty();
     }
 
-    /** The member commits offset 42, and the new topic's leader epochs start at 8. A Java consumer detects the truncation itself. */
+    /** The member commits offset 42, and the new topic's leader epochs start at 8. */
     @ParameterizedTest
     @CsvSource({
         "JAVA, 7, true, 0:-1",
@@ -180,13 +179,13 @@ class MembershipApisTest {
         "JAVA, 0, false, 42:0",
         "OTHER, 0, true, 42:0"
     })
-    void membersPositionInADeletedTopicIsServedOnlyToClientsThatValidateIt(
+    void membersPositionInADeletedTopicIsReplacedForEveryClient(
             ClientSoftware software, int leaderEpoch, boolean hasPredecessor, String expectedPosition) {
         commitAfterCreation(software, leaderEpoch, hasPredecessor);
 
-        assertThat(fetchPosition(ClientSoftware.JAVA)).isEqualTo("42:" + leaderEpoch);
-        assertThat(fetchPosition(ClientSoftware.LIBRDKAFKA)).isEqualTo(expectedPosition);
-        assertThat(fetchPosition(ClientSoftware.OTHER)).isEqualTo(expectedPosition);
+        for (ClientSoftware reader : ClientSoftware.values()) {
+            assertThat(fetchPosition(reader)).as(reader.name()).isEqualTo(expectedPosition);
+        }
     }
 
     /** Broker 0 is the coordinator. */
@@ -199,9 +198,11 @@ class MembershipApisTest {
         assertThat(fetchPosition(ClientSoftware.LIBRDKAFKA)).isEqualTo("10:-1");
     }
 
-    @Test
-    void fetchOfAPositionInADeletedTopicFailsRetriablyIfTheLeaderIsUnreachable() {
+    @ParameterizedTest
+    @EnumSource
+    void fetchOfAPositionInADeletedTopicFailsRetriablyIfTheLeaderIsUnreachable(ClientSoftware software) {
         commitWithUnreachableLeader();
+        client.software = software;
 
         assertThat(fetchErrorCode(0)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
     }
@@ -238,21 +239,17 @@ class MembershipApisTest {
         return client.sendRequest(request, 7, OffsetFetchResponseData.class).errorCode();
     }
 
-    @Test
-    @ExpectedToFail(value = "unvalidated-position-in-deleted-topic", withExceptions = AssertionError.class)
-    void positionInADeletedTopicIsNeverServedUnvalidated() {
-        javaAdminClientFetchesTheLogStartForAPositionInADeletedTopic(
-                /* namesTopics= */ true, /* requireStable= */ true);
-    }
-
     @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false"})
-    void javaAdminClientFetchesTheLogStartForAPositionInADeletedTopic(boolean namesTopics, boolean requireStable) {
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void positionInADeletedTopicIsNeverServedUnvalidated(boolean namesTopics, boolean requireStable) {
         commitAfterCreation(ClientSoftware.JAVA, 7, /* hasPredecessor= */ true);
         cluster.createLeaderReplica("orders", 1, 10);
 
-        assertThat(fetchPosition(ClientSoftware.JAVA, namesTopics, requireStable))
-                .isEqualTo("10:-1");
+        for (ClientSoftware reader : ClientSoftware.values()) {
+            assertThat(fetchPosition(reader, namesTopics, requireStable))
+                    .as(reader.name())
+                    .isEqualTo("10:-1");
+        }
     }
 
     @Test
