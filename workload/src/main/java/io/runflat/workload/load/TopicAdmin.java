@@ -54,8 +54,12 @@ final class TopicAdmin implements AutoCloseable {
     private volatile short probeReplicaCount = 1;
 
     TopicAdmin(Clients clients, History.Settings settings) {
+        this(clients, clients.createAdmin(), settings);
+    }
+
+    TopicAdmin(Clients clients, Admin admin, History.Settings settings) {
         this.clients = clients;
-        this.admin = clients.createAdmin();
+        this.admin = admin;
         this.topic = settings.topic();
         this.partitionCount = settings.partitionCount();
     }
@@ -171,11 +175,8 @@ final class TopicAdmin implements AutoCloseable {
 
     /** Returns once the controllers have made a decision, the creation of an empty topic. */
     void createProbeTopic() {
-        runQuery("Creating a probe topic", () -> {
-            // A request that timed out may have been applied, so each attempt has its own name.
-            NewTopic probe = new NewTopic(topic + "-probe-" + probeCount.incrementAndGet(), 1, probeReplicaCount);
-            return admin.createTopics(List.of(probe)).all();
-        });
+        // The name is new, so it can exist only through an attempt of this call, such as one that the client repeated.
+        createAbsentTopic(new NewTopic(topic + "-probe-" + probeCount.incrementAndGet(), 1, probeReplicaCount));
     }
 
     long[] fetchStartOffsets() {
