@@ -384,6 +384,20 @@ class FetchTest {
     }
 
     @Test
+    void reportsNoLogEndBelowADeletionThatPrecedesTheConfirmation() {
+        addBatches(0, 10);
+        partition.followersAnswer = false;
+        client.sendRequest(createFetch(topic, createPosition(0, 1)).setMaxWaitMs(0), 11);
+        assertThat(client.hasResponseWithin(100)).isFalse();
+
+        partition.addBatch(createBatch(10));
+        partition.startOffset = 2;
+
+        assertThat(receiveResults()).map(PartitionData::highWatermark).containsExactly(-1L);
+        assertThat(getError(fetchOffset(1))).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    @Test
     void waitingFetchDiscardsRecordsWhenTheLeaseEnds() {
         addBatches(0, 10);
         client.sendRequest(createFetch(topic, createPosition(0, 0)).setMinBytes(1000), 18);

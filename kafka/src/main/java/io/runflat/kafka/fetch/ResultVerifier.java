@@ -137,7 +137,8 @@ final class ResultVerifier {
                 partition.setError(error);
             }
         } else if (partition.getPosition().fetchOffset() < replica.getLogStartOffset()) {
-            if (partition.hasRecords()) {
+            // A high watermark below the log start is outdated.
+            if (partition.hasRecords() || partition.hasReachedHighWatermark()) {
                 partition.discardRecords();
             }
         } else if (partition.hasReachedHighWatermark()) {
