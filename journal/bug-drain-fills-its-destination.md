@@ -1,6 +1,6 @@
 # A drain that fills its own destination does not end
 
-**Open. Found by** a tester, which is a model. A partition of 180 MB moved to a volume of 256 MiB, and the copy stopped with 59 MiB free.
+**Found by** a tester, which is a model. A partition of 180 MB moved to a volume of 256 MiB, and the copy stopped with 59 MiB free.
 Two runs reached their timeouts without naming a reason, although another broker had space. Nothing is lost.
 
 **Cause.** Backfill pauses one reserve before the directory is full (`BackfillPlan.isPaused`). The metadata still shows a healthy directory,
@@ -12,7 +12,14 @@ so `ReassignmentPlanner.isUnwritable` is false.
 - A drain of tiny partitions skipped a nearly full broker, and so put two replicas into one rack.
 - Former destinations kept their partial copies, which blocked a drain whose data would have fit.
 
-**Needed.** The pause must reach the planner, through the metadata or the brokers' status. Reporting the directory as full instead would stop the writes
-for which backfill leaves that space.
+**Fix.** A broker's status reports whether each directory has spare space, and a broker prefers such a directory for a new replica. The plan ignores
+that field, so small partitions keep their racks. `PausedCopies` redirects only a started move whose replica is incomplete in such a directory: at most
+once per run and broker, without a new plan, and without a further rack conflict. Otherwise the progress line names the broker.
 
-**Test.** `TailJoinTest.backfillCompletesUnlessItsDirectoryIsReportedAsFull`, expected to fail. A fix that adds another signal must assert that one.
+Equal thresholds were rejected by reading the code. A move would then fill its destination, whose other partitions would stop taking writes.
+
+**Tests.** `PausedCopiesTest` and `NewReplicaTest.goesToADirectoryWithSpareSpace`. `TailJoinTest.backfillCompletesUnlessItsDirectoryIsReportedAsFull`
+now asserts the new field instead of the health. On real processes, the first drain completes, and so do the three scenarios above.
+
+**Cost.** One optional field, and one status request per broker every 2 s while a move is incomplete. An unfenced broker that does not answer delays the command
+by 2 s each time. A rebalance can complete with uneven counts. A move to a broker of 0.2.0 still waits without a reason.

@@ -8,6 +8,7 @@ import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.metadata.TopicCreation;
 import io.runflat.replication.TestBroker.AppendResult;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class NewReplicaTest {
@@ -80,6 +81,25 @@ class NewReplicaTest {
         log.appendMarker(0);
         store.deleteLog(log);
         cluster.waitUntil(() -> fourth.directory.getHealth() == DirectoryHealth.DEGRADED);
+
+        cluster.replicas = List.of(1, 2, 3, 4);
+        cluster.unadmittedReplicas = List.of(4);
+        cluster.publishImage();
+
+        assertThat(fourth.secondDirectory.getLogStore(0).findLog(TestCluster.PARTITION_ID))
+                .isNotNull();
+    }
+
+    @Test
+    void goesToADirectoryWithSpareSpace() {
+        TestBroker fourth = cluster.getBroker(4);
+        long reserveBytes = fourth.storageConfig.segments().reservedDiskBytes();
+        fourth.maxUsableBytesByPath = Map.of(fourth.directory.getPath(), reserveBytes * 19 / 10);
+        fourth.crash();
+        fourth.hasSecondDirectory = true;
+        fourth.start();
+        cluster.publishImage();
+        assertThat(fourth.directory.getHealth()).isEqualTo(DirectoryHealth.HEALTHY);
 
         cluster.replicas = List.of(1, 2, 3, 4);
         cluster.unadmittedReplicas = List.of(4);

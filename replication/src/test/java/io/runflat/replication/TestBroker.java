@@ -59,6 +59,8 @@ final class TestBroker {
     DataDirectory directory;
     boolean hasSecondDirectory;
     DataDirectory secondDirectory;
+    List<BrokerInfo.Directory> otherReportedDirectories = List.of();
+    Map<Path, Long> maxUsableBytesByPath = Map.of();
     long epoch;
     boolean fenced;
 
@@ -178,6 +180,12 @@ final class TestBroker {
                         }
                         return super.openFile(file, mode);
                     }
+
+                    @Override
+                    public long getUsableBytes(Path file) throws IOException {
+                        return Math.min(
+                                super.getUsableBytes(file), maxUsableBytesByPath.getOrDefault(file, Long.MAX_VALUE));
+                    }
                 },
                 List.of(shardLoop),
                 ioLoops,
@@ -214,8 +222,9 @@ final class TestBroker {
     }
 
     BrokerInfo createInfo() {
-        List<BrokerInfo.Directory> directories =
-                List.of(new BrokerInfo.Directory(directory.getId(), reportedHealth, witnessSequence, reportedDamage));
+        List<BrokerInfo.Directory> directories = new ArrayList<>(otherReportedDirectories);
+        directories.addFirst(
+                new BrokerInfo.Directory(directory.getId(), reportedHealth, witnessSequence, reportedDamage));
         return new BrokerInfo(id, epoch, null, Map.of(), endpoint, 1, directories, fenced, false, impairment);
     }
 

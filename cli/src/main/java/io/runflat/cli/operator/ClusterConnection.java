@@ -23,6 +23,7 @@ import io.runflat.transport.netty.NettyEventLoop;
 import io.runflat.transport.netty.NettyTransport;
 import io.runflat.transport.tls.InternalSecurity;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -74,6 +75,10 @@ final class ClusterConnection implements AutoCloseable {
                                 broker.shuttingDown(),
                                 broker.impairment()));
             }
+            return replaceBrokers(brokers);
+        }
+
+        ClusterState replaceBrokers(SortedMap<Integer, BrokerInfo> brokers) {
             return new ClusterState(
                     new ClusterImage(
                             image.formationId(),
@@ -174,8 +179,8 @@ final class ClusterConnection implements AutoCloseable {
     }
 
     /** The result lacks the brokers that cannot be reached. */
-    Map<Integer, BrokerStatus> readBrokerStatuses(ClusterImage image) {
-        return BrokerStatusQuery.queryBrokers(image.brokers().values(), loop, transport);
+    Map<Integer, BrokerStatus> readBrokerStatuses(Collection<BrokerInfo> brokers) {
+        return BrokerStatusQuery.queryBrokers(brokers, loop, transport);
     }
 
     /** Deletes the setting if {@code value} is null. */

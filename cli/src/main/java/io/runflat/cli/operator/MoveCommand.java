@@ -103,6 +103,7 @@ abstract class MoveCommand extends OperatorCommand {
                 MoveExecutor executor = new MoveExecutor(
                         cluster::readState,
                         cluster::sendRequest,
+                        new PausedCopies(cluster::readBrokerStatuses),
                         readPlan(cluster, planner),
                         planner,
                         maxMovesPerBroker,

@@ -39,6 +39,7 @@ final class MoveExecutor {
 
     private final Supplier<ClusterState> stateReader;
     private final Function<AlterReassignmentsRequest, Outcome.Response> requestSender;
+    private final PausedCopies pausedCopies;
     private final List<Move> pendingMoves = new ArrayList<>();
     private final Map<PartitionId, Move> firstPlannedMoves = new HashMap<>();
     private final Function<ClusterState, List<Move>> planner;
@@ -51,6 +52,7 @@ final class MoveExecutor {
     MoveExecutor(
             Supplier<ClusterState> stateReader,
             Function<AlterReassignmentsRequest, Outcome.Response> requestSender,
+            PausedCopies pausedCopies,
             List<Move> moves,
             Function<ClusterState, List<Move>> planner,
             int maxMovesPerBroker,
@@ -58,6 +60,7 @@ final class MoveExecutor {
             Consumer<String> progress) {
         this.stateReader = stateReader;
         this.requestSender = requestSender;
+        this.pausedCopies = pausedCopies;
         this.planner = planner;
         this.maxMovesPerBroker = maxMovesPerBroker;
         this.isUnfinished = isUnfinished;
@@ -95,17 +98,20 @@ final class MoveExecutor {
             } else if (elapsedNanos >= timeoutNanos) {
                 return false;
             } else if (elapsedNanos >= nextProgressNanos) {
-                nextProgressNanos = elapsedNanos + PROGRESS_INTERVAL.toNanos();
+                List<NamedPartition> unfinished =
+                        Stream.concat(awaited.stream(), reassigning.stream()).toList();
+                pausedCopies.refreshStatuses(image, unfinished);
+                nextProgressNanos = System.nanoTime() - startNanos + PROGRESS_INTERVAL.toNanos();
                 progress.accept("%d s: %d partitions moving, %d waiting%s"
                         .formatted(
                                 Duration.ofNanos(elapsedNanos).toSeconds(),
                                 awaited.size(),
                                 pendingMoves.size(),
-                                describeObstacle(
-                                                image,
-                                                Stream.concat(awaited.stream(), reassigning.stream())
-                                                        .toList())
-                                        + planningError));
+                                describeObstacle(image, unfinished) + planningError));
+                // The replacement of an outdated plan would reverse a redirection, to restore the balance.
+                if (!isPlanOutdated(image, partitions)) {
+                    pausedCopies.planRedirection(state, awaited).ifPresent(this::addRedirection);
+                }
             }
             startMoves(selectMoves(image, reassigning));
             Thread.sleep(POLL_INTERVAL);
@@ -162,8 +168,18 @@ final class MoveExecutor {
 
     private void setPendingMoves(List<Move> moves) {
         pendingMoves.clear();
-        pendingMoves.addAll(moves);
-        moves.forEach(move -> firstPlannedMoves.putIfAbsent(move.partitionId(), move));
+        moves.forEach(this::addPendingMove);
+    }
+
+    private void addPendingMove(Move move) {
+        pendingMoves.add(move);
+        firstPlannedMoves.putIfAbsent(move.partitionId(), move);
+    }
+
+    private void addRedirection(Move move) {
+        progress.accept("Redirecting %s-%d from %s to %s, because a destination's directory is nearly full"
+                .formatted(move.topic(), move.partitionId().index(), move.replicas(), move.targetReplicas()));
+        addPendingMove(move);
     }
 
     private static List<Integer> listDestinations(PartitionInfo partition) {
@@ -284,6 +300,10 @@ final class MoveExecutor {
             Optional<String> unhealthy = describeUnhealthyReplica(image, partition.info(), targets);
             if (unhealthy.isPresent()) {
                 return "; " + name + " waits for " + unhealthy.get();
+            }
+            List<Integer> pausedIds = pausedCopies.listPausedReplicas(partition.info());
+            if (!pausedIds.isEmpty()) {
+                return "; " + name + " waits for broker " + pausedIds.getFirst() + ", whose directory is nearly full";
             }
             for (int brokerId : targets) {
                 if (partition.getDamagedReplicas(image).contains(brokerId)) {

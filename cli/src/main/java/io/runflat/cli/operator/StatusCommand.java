@@ -75,7 +75,8 @@ final class StatusCommand extends OperatorCommand {
                                 cluster.getClusterId(),
                                 state.image(),
                                 cluster.readControllers(state),
-                                cluster.readBrokerStatuses(state.image()),
+                                cluster.readBrokerStatuses(
+                                        state.image().brokers().values()),
                                 state.getStalledPartitions(),
                                 state.getSearchAwaitedBrokers());
                     },

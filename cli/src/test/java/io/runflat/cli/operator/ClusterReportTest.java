@@ -66,7 +66,7 @@ class ClusterReportTest {
                 new BrokerInfo(1, 1, null, Map.of(), new Endpoint("broker", 9093), 1, List.of(directory), false, false);
         var topic = new TopicInfo(new TopicId(1, 1), "events", TopicConfig.DEFAULT, List.of());
         var status = new BrokerStatus(
-                List.of(new BrokerStatus.Directory(directoryId, "/data/disk2")),
+                List.of(new BrokerStatus.Directory(directoryId, "/data/disk2", true)),
                 new BackfillProgress(
                         List.of(new BackfillProgress.Replica(new PartitionId(topic.id(), 3), 450L << 30)), 100 << 20));
         ClusterImage image = new ClusterImage(

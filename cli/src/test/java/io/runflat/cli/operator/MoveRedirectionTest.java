@@ -56,6 +56,7 @@ class MoveRedirectionTest {
         MoveExecutor executor = new MoveExecutor(
                 this::readState,
                 this::completeReassignments,
+                new PausedCopies(_ -> Map.of()),
                 planner.apply(readState()),
                 planner,
                 4,

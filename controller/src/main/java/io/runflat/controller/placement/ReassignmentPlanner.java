@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -199,6 +200,34 @@ public final class ReassignmentPlanner {
         planner.balanceReplicas(false);
         planner.balanceLeaders();
         return planner.collectMoves();
+    }
+
+    /**
+     * Replaces {@code destinationId} in one started move by a healthy broker that satisfies {@code isCandidate}. Prefers a replica that
+     * the move was to drop, whose data needs no further space. Empty if each candidate would add a rack conflict.
+     */
+    public static Optional<Move> planRedirection(
+            ClusterImage image, int width, PartitionId partitionId, int destinationId, IntPredicate isCandidate) {
+        ReassignmentPlanner planner = new ReassignmentPlanner(image, width, Set.of(), _ -> false);
+        planner.partitions.stream()
+                .filter(partition -> partition.partitionId().equals(partitionId))
+                .forEach(partition -> planner.redirectMove(partition, destinationId, isCandidate));
+        return planner.collectMoves().stream().findFirst();
+    }
+
+    private void redirectMove(Move partition, int destinationId, IntPredicate isCandidate) {
+        PartitionInfo info = getInfo(partition);
+        int conflictCount = countRackConflicts(partition, destinationId, destinationId);
+        nodes.values().stream()
+                .filter(node -> isCandidate.test(node.brokerId)
+                        && canReceiveReplica(partition, node)
+                        && isAvailable(info, node)
+                        && countRackConflicts(partition, destinationId, node.brokerId) <= conflictCount)
+                .min(Comparator.comparing(
+                                (Node node) -> !info.getRemovingReplicas().contains(node.brokerId))
+                        .thenComparingInt(node -> computePenalty(partition, destinationId, node.brokerId))
+                        .thenComparingInt(Node::getReplicaCount))
+                .ifPresent(node -> moveReplica(partition, destinationId, node));
     }
 
     private List<Move> collectMoves() {

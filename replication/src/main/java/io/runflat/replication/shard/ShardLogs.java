@@ -193,11 +193,15 @@ final class ShardLogs {
                                 : byRecordedId.thenComparing(byPosition));
     }
 
-    /** Selects the healthiest directory, as the controller assumes, and then the one with the fewest logs, so a replaced disk gets about as many as it had. */
+    /**
+     * Selects the healthiest directory, as the controller assumes, then one with spare space, as a drain or rebalance assumes,
+     * and then the one with the fewest logs, so a replaced disk gets about as many as it had.
+     */
     private Optional<DataDirectory> chooseDirectory() {
         return directories.stream()
                 .filter(directory -> directory.getHealth() != DirectoryHealth.FAILED)
                 .min(Comparator.comparing(DataDirectory::getHealth)
+                        .thenComparing(directory -> !directory.hasSpareSpace())
                         .thenComparingInt(directory ->
                                 directory.getLogStore(shardIndex).getLogs().size()));
     }

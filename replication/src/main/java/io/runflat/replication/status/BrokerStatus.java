@@ -2,6 +2,7 @@ package io.runflat.replication.status;
 
 import io.runflat.common.DirectoryId;
 import io.runflat.common.codec.MessageCodec;
+import io.runflat.storage.DataDirectory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,14 @@ public record BrokerStatus(List<Directory> directories, BackfillProgress backfil
     public static final String SERVICE_NAME = "broker-status";
     public static final MessageCodec<BrokerStatus> CODEC = MessageCodec.create(BrokerStatus.class);
 
-    public record Directory(DirectoryId id, String path) {}
+    /** @param hasSpareSpace false while backfill into the directory is paused; null from a release before 0.3.0 */
+    public record Directory(
+            DirectoryId id, String path, @Nullable Boolean hasSpareSpace) {}
+
+    public static Directory describeDirectory(DataDirectory directory) {
+        return new Directory(
+                directory.getId(), directory.getPath().toAbsolutePath().toString(), directory.hasSpareSpace());
+    }
 
     public @Nullable String findPath(DirectoryId directoryId) {
         return directories.stream()

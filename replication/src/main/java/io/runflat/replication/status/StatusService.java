@@ -15,12 +15,10 @@ public record StatusService(Connection connection, List<DataDirectory> directori
             connection.close();
             return;
         }
-        List<BrokerStatus.Directory> paths = directories.stream()
-                .map(directory -> new BrokerStatus.Directory(
-                        directory.getId(), directory.getPath().toAbsolutePath().toString()))
-                .toList();
+        List<BrokerStatus.Directory> statuses =
+                directories.stream().map(BrokerStatus::describeDirectory).toList();
         ByteBuf response = connection.allocateMessage(0);
-        BrokerStatus.CODEC.encode(new BrokerStatus(paths, tracker.getProgress()), response);
+        BrokerStatus.CODEC.encode(new BrokerStatus(statuses, tracker.getProgress()), response);
         connection.send(response);
     }
 
