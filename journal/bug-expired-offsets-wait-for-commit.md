@@ -4,7 +4,7 @@ A known issue, from a review by a model. It was not run on real processes.
 
 **Cause.** The leader raised its log start although too few replicas could commit that. Those offsets could then be neither read nor reported as deleted.
 
-**Fix.** Records do not expire while the partition refuses writes for too few replicas, unless a replica's broker has a full directory.
+**Fix.** Records do not expire while the partition refuses writes for too few replicas, unless a replica's directory is full.
 
 **Tests.** `RetentionTest`: `expiredRecordsStayReadableWhileTooFewReplicasCanCommitTheirDeletion` and `fullDirectoryDeletesExpiredRecordsWithoutACommit`.
 

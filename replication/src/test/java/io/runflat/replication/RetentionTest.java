@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
 import io.runflat.common.RecordBatches;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.StorageConfig;
 import io.runflat.storage.WorkClass;
@@ -81,6 +83,14 @@ class RetentionTest {
         cluster.publishImage(1);
         cluster.scheduler.runForMs(2_000);
         assertThat(first.getLog().getStartOffset()).isEqualTo(3);
+    }
+
+    @Test
+    void expiredRecordsStayReadableDespiteAFullDirectoryWithoutTheirReplica() {
+        first.otherReportedDirectories =
+                List.of(new BrokerInfo.Directory(new DirectoryId(99), DirectoryHealth.FULL, 0, null));
+        expireRecordsWithoutFollowers();
+        assertThat(first.getLog().getStartOffset()).isZero();
     }
 
     private void expireRecordsWithoutFollowers() {

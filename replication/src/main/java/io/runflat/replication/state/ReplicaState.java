@@ -61,8 +61,14 @@ public final class ReplicaState {
         return getInfo().replicas().stream()
                 .map(shard::findBroker)
                 .filter(Objects::nonNull)
-                .flatMap(broker -> broker.directories().stream())
-                .anyMatch(directory -> directory.health() == DirectoryHealth.FULL);
+                .anyMatch(this::hasFullReplicaDirectory);
+    }
+
+    /** A log without a registered directory in the metadata can be in any directory of {@code broker}. */
+    private boolean hasFullReplicaDirectory(BrokerInfo broker) {
+        return isPeerAdmitted(broker.id())
+                ? broker.getDirectoryHealth(info.getDirectoryId(broker.id())) == DirectoryHealth.FULL
+                : broker.directories().stream().anyMatch(candidate -> candidate.health() == DirectoryHealth.FULL);
     }
 
     public DataDirectory getDirectory() {
