@@ -1,7 +1,6 @@
 package io.runflat.simulator.check;
 
 import io.runflat.common.PartitionId;
-import io.runflat.common.RecordBatches;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.simulator.cluster.SimulatedCluster;
@@ -14,19 +13,24 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** Lists the deletions that are due in a healthy cluster without writes. {@link DeletionChecker} rejects the others. */
 public final class RetentionChecker {
     /** A longer {@code retention.ms} does not end within a run. */
     private static final long MAX_RETENTION_MS = 10_000;
 
+    /** The size of a compacted range until it is read to its end. It exceeds every {@code retention.bytes} of a run. */
+    private static final long UNMEASURED_BYTES = Integer.MAX_VALUE;
+
     private record RangeKey(PartitionLog log, HeldRange held) {}
 
     private final SimulatedCluster cluster;
     private final HistoryChecker history;
 
-    /** The size of the gap batches that the reads of each compacted range have found so far. */
-    private final Map<RangeKey, Long> gapBytesByRange = new HashMap<>();
+    /** The size of the batches with records in each compacted range. */
+    private final Map<RangeKey, Long> liveBytesByRange = new HashMap<>();
 
     public RetentionChecker(SimulatedCluster cluster, HistoryChecker history) {
         this.cluster = cluster;
@@ -69,30 +73,38 @@ public final class RetentionChecker {
         long sizeBytes = ranges.stream()
                 .limit(Math.max(0, ranges.size() - (config.isCompacted() ? 1 : 0)))
                 .skip(1)
-                .mapToLong(held ->
-                        measureRange(log, held) - (config.isCompacted() ? measureGapBytes(new RangeKey(log, held)) : 0))
+                .mapToLong(held -> held.times().compaction().isCompacted()
+                        ? measureLiveBytes(new RangeKey(log, held))
+                        : measureRange(log, held))
                 .sum();
         return sizeBytes > config.retentionBytes() * (config.isCompacted() ? 1.25 : 1);
     }
 
-    private long measureGapBytes(RangeKey key) {
-        if (key.held().times().compaction().isCompacted() && gapBytesByRange.putIfAbsent(key, 0L) == null) {
-            readGaps(key, key.held().range().startOffset());
+    private long measureLiveBytes(RangeKey key) {
+        if (liveBytesByRange.putIfAbsent(key, UNMEASURED_BYTES) == null) {
+            readLiveBatches(key, key.held().range().startOffset(), 0);
         }
-        return gapBytesByRange.getOrDefault(key, 0L);
+        return liveBytesByRange.getOrDefault(key, UNMEASURED_BYTES);
     }
 
-    private void readGaps(RangeKey key, long offset) {
+    /** Parses with Kafka's classes, so the result depends on no size or gap test of the broker. */
+    private void readLiveBatches(RangeKey key, long offset, long precedingBytes) {
         long endOffset = key.held().range().endOffset();
         key.log().getRanges().readRange(offset, endOffset, RangeEncoding.BATCHES, WorkClass.REPLAY, data -> {
-            if (data instanceof RangeData.Records records) {
-                int gapBytes = records.data().readableBytes() - RecordBatches.measureBytesWithoutGaps(records.data());
-                gapBytesByRange.merge(key, (long) gapBytes, Long::sum);
-                if (records.range().endOffset() < endOffset) {
-                    readGaps(key, records.range().endOffset());
-                }
+            if (!(data instanceof RangeData.Records records)) {
+                liveBytesByRange.remove(key);
+                return;
+            }
+            long liveBytes = precedingBytes;
+            for (RecordBatch batch : MemoryRecords.readableRecords(
+                            records.data().nioBuffer().slice())
+                    .batches()) {
+                liveBytes += batch.iterator().hasNext() ? batch.sizeInBytes() : 0;
+            }
+            if (records.range().endOffset() < endOffset) {
+                readLiveBatches(key, records.range().endOffset(), liveBytes);
             } else {
-                gapBytesByRange.remove(key);
+                liveBytesByRange.put(key, liveBytes);
             }
         });
     }
@@ -101,6 +113,6 @@ public final class RetentionChecker {
     private long measureRange(PartitionLog log, HeldRange held) {
         long sizeBytes = history.getLog(log.getPartitionId())
                 .measureBytes(held.range().startOffset(), held.range().endOffset());
-        return held.times().compaction().isCompacted() || sizeBytes == Long.MAX_VALUE ? held.sizeBytes() : sizeBytes;
+        return sizeBytes == Long.MAX_VALUE ? held.sizeBytes() : sizeBytes;
     }
 }
