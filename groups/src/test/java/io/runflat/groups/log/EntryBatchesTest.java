@@ -2,15 +2,19 @@ package io.runflat.groups.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.PartitionId;
+import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
+import io.runflat.common.codec.MessageCodec;
 import io.runflat.groups.model.CommittedOffset;
 import io.runflat.groups.model.GroupProtocol;
 import io.runflat.groups.model.MemberIdentity;
 import io.runflat.groups.model.MemberProfile;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class EntryBatchesTest {
@@ -30,21 +34,7 @@ class EntryBatchesTest {
 
     @Test
     void preservesFormatOfEveryChange() {
-        PartitionId partitionId = new PartitionId(new TopicId(1, 2), 3);
-        MemberProfile profile = new MemberProfile("c", "h", 4, 5, List.of(new GroupProtocol("p", new byte[] {6})));
-        var member = new LogEntry.StoredMember(new MemberIdentity("m", "i"), profile, new byte[] {7});
-        var offset = new LogEntry.StoredOffset(partitionId, new CommittedOffset(8, 9, "d"), 10, 11);
-        LogEntry entry = new LogEntry.SnapshotChunk(
-                12,
-                13,
-                true,
-                List.of(
-                        new LogEntry.Membership("g", 14, "t", "p", "m", List.of(member), 15, null),
-                        new LogEntry.StaticMemberBinding("g", "i", "n"),
-                        new LogEntry.OffsetCommit("g", List.of(offset)),
-                        new LogEntry.OffsetDeletion("g", List.of(partitionId)),
-                        new LogEntry.Expiration("g", List.of(new LogEntry.ExpiredOffset(partitionId, 16))),
-                        new LogEntry.GroupDeletion("g")));
+        LogEntry entry = createEntry(null, null);
 
         assertThat(ByteBufUtil.hexDump(EntryBatches.encodeBatch(entry, 17))).isEqualTo(VERSION_3_BATCH);
         for (String batch : List.of(VERSION_1_BATCH, VERSION_3_BATCH)) {
@@ -52,5 +42,41 @@ class EntryBatchesTest {
                     .usingRecursiveComparison()
                     .isEqualTo(entry);
         }
+    }
+
+    @Test
+    void earlierReleasesDecodeNewEntries() {
+        ByteBuf version1Batch = Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(VERSION_1_BATCH));
+        Version1Entry.BatchRecord expected = decodeVersion1Record(version1Batch);
+        MessageCodec<Version1Entry> codec = MessageCodec.create(Version1Entry.class);
+
+        for (LogEntry entry : List.of(createEntry(null, null), createEntry(18L, true))) {
+            Version1Entry.BatchRecord actual = decodeVersion1Record(EntryBatches.encodeBatch(entry, 17));
+
+            assertThat(actual.key()).isEqualTo(expected.key());
+            assertThat(codec.encode(codec.decode(actual.value()))).isEqualTo(expected.value());
+        }
+    }
+
+    private static Version1Entry.BatchRecord decodeVersion1Record(ByteBuf batch) {
+        return MessageCodec.create(Version1Entry.BatchRecord.class).decode(batch.skipBytes(RecordBatches.HEADER_SIZE));
+    }
+
+    private static LogEntry createEntry(@Nullable Long generationStartMs, @Nullable Boolean isFromPredecessor) {
+        PartitionId partitionId = new PartitionId(new TopicId(1, 2), 3);
+        MemberProfile profile = new MemberProfile("c", "h", 4, 5, List.of(new GroupProtocol("p", new byte[] {6})));
+        var member = new LogEntry.StoredMember(new MemberIdentity("m", "i"), profile, new byte[] {7});
+        var offset = new LogEntry.StoredOffset(partitionId, new CommittedOffset(8, 9, "d", isFromPredecessor), 10, 11);
+        return new LogEntry.SnapshotChunk(
+                12,
+                13,
+                true,
+                List.of(
+                        new LogEntry.Membership("g", 14, "t", "p", "m", List.of(member), 15, generationStartMs),
+                        new LogEntry.StaticMemberBinding("g", "i", "n"),
+                        new LogEntry.OffsetCommit("g", List.of(offset)),
+                        new LogEntry.OffsetDeletion("g", List.of(partitionId)),
+                        new LogEntry.Expiration("g", List.of(new LogEntry.ExpiredOffset(partitionId, 16))),
+                        new LogEntry.GroupDeletion("g")));
     }
 }
