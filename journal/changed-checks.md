@@ -236,3 +236,11 @@ Testers (models) who did not write these changes read them, and did not run them
 - `MembershipApisTest` fetches positions in a deleted topic with a consumer's request, so it no longer covers a fetch of all topics by clients other than Java.
 - The changed tests of quotas, deferred handovers, demotion, log searches, repairs and ISR admission are as strict or stricter.
 - Reviews found the rewritten `SocketBacklogTest` and the test of an unreachable leader's offset fetch weaker. The omitted assertions and the wire request were restored.
+
+## Three restored checks
+
+| Check | Change | Deliberate fault |
+|---|---|---|
+| `RetentionChecker` | It reads each compacted range, and sums the batches that have records with Kafka's parser. It uses neither the broker's size nor its gap test. It still does not bound the number of gap batches | `measureBytesWithoutGaps` counts a quarter of each batch: 1 of 200 seeds of `RETENTION_CHANGES` fails, and none did before. Without the fault, those and seeds 1 to 1,000 pass |
+| `EntryBatchesTest` | It decodes new entries with the types of version 1, with and without the new components, and requires version 1's bytes from encoding them again | An entry with a new component gets another format version: only the new test of that class fails |
+| `segment-header` | The mutation `segment-header-copy` removes only the check that `SegmentCopier` reaches. A read of a segment without an index depends on the same check | That mutation: `copierSkipsASegmentWithAForeignHeader` and `segmentWithAForeignHeaderAndNoIndexIsNotServed` each fail |

@@ -77,4 +77,4 @@ A run of all 205 mutations on `8efd3160`, without simulator seeds, left three un
 | `clock-lower-bound` | Presumably `isRetainedBeforeStep`, which takes the wrong clock for a step; not traced | A new test checks the cutoff itself |
 | `segment-header` | A second call of the header check, for each index interval | The mutation now removes the check everywhere |
 
-A model that did not write the change found the last one less strict: no test detects the removal of only the call that `SegmentCopier` reaches. The copier uses only references, which are verified against the segment's ID.
+A model that did not write the change found the last one less strict: no test detected the removal of only the call that `SegmentCopier` reaches. `segment-header-copy` now covers it.

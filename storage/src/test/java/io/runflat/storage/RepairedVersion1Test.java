@@ -61,13 +61,38 @@ final class RepairedVersion1Test {
     /** Only the header ties a segment of an earlier format to its name. */
     @Test
     void segmentWithTheHeaderOfAnotherIsNotServed() throws IOException {
-        for (Path segment : storage.listFiles(".log")) {
-            storage.fileSystem.corruptByte(segment, 15);
-        }
+        corruptSegmentIds();
 
         PartitionLog log = storage.startDirectory().findLog(2);
 
         assertThat(storage.readOnce(log, 0, 1_000, Unpooled.buffer())).isEqualTo(ReadStatus.FAILED);
+    }
+
+    @Test
+    void segmentWithAForeignHeaderAndNoIndexIsNotServed() throws IOException {
+        corruptSegmentIds();
+        for (Path index : storage.listFiles(".index")) {
+            storage.fileSystem.deleteIfExists(index);
+        }
+
+        PartitionLog log = storage.startDirectory().findLog(0);
+
+        assertThat(storage.readOnce(log, 0, 2_000, Unpooled.buffer())).isEqualTo(ReadStatus.FAILED);
+    }
+
+    @Test
+    void copierCopiesReferencedBatches() throws IOException {
+        assertThat(collectSharedFiles()).isPositive();
+        checkLogs();
+    }
+
+    @Test
+    void copierSkipsASegmentWithAForeignHeader() throws IOException {
+        corruptSegmentIds();
+
+        assertThat(collectSharedFiles()).isZero();
+        assertThat(storage.readOnce(storage.findLog(0), 0, 2_000, Unpooled.buffer()))
+                .isEqualTo(ReadStatus.FAILED);
     }
 
     @Test
@@ -112,6 +137,26 @@ final class RepairedVersion1Test {
 
         assertThat(storage.readToEnd(storage.startDirectory().findLog(2), 20))
                 .isEqualTo(TestBatch.encodeBatches(createBatches(20, 50, 200)));
+    }
+
+    private void corruptSegmentIds() throws IOException {
+        for (Path segment : storage.listFiles(".log")) {
+            storage.fileSystem.corruptByte(segment, 15);
+        }
+    }
+
+    /** Runs until the oldest shared file is deleted, and returns the size of all copy files. */
+    private long collectSharedFiles() throws IOException {
+        Path oldestFile = storage.listFiles(".data").getFirst();
+        storage.config = storage.config.withSharing(new StorageConfig.Sharing(1_024, 0.2, 1, 0));
+        storage.startDirectory();
+        storage.scheduler.runUntil(() -> !storage.listFiles(".data").contains(oldestFile), 10_000);
+        assertThat(storage.listFiles(".copy")).isNotEmpty();
+        long sizeBytes = 0;
+        for (Path file : storage.listFiles(".copy")) {
+            sizeBytes += DirectoryImage.readFile(storage, file).length;
+        }
+        return sizeBytes;
     }
 
     private Path findSegmentOfLog2() {
