@@ -10,13 +10,14 @@ The search waits for that report, so the condition holds at the election.
 
 **Rejected.** Removing the condition would revert an acknowledged DeleteRecords, because `LogStartRestoration` lowers a follower's start offset to the winner's.
 
-**Limits.** A forced election does not wait: between the answers and the report of the deletion, it still elects the prefix.
+**Limits.** A forced election does not wait: between the answers and the report of the deletion, it [elects the longer log](bug-forced-election-elects-prefix.md), which may not have applied it.
 The deletion precedes the end of the search, so a log may apply it and then lose to one that answers later.
-A log with the highest position still adopts no start offset, so it reverts a lower log's deletion like any forced election. A forced run showed that
-with positions (1, 300) and (1, 180). Adopting there could repeat a deletion that an earlier forced election has discarded. `highestLogAppliesTheDeletionOfItsPrefix` is expected to fail.
+
+**Second fix.** A log with the highest position adopted no start offset, so it reverted the deletion of a prefix with a lower epoch. The winner now adopts that of every prefix.
+It ignores a divergent log, whose deletion may depend on discarded records. A search can thus repeat a deletion that a forced election had reverted while the prefix was down.
+`highestLogAppliesTheDeletionOfItsPrefix` fails without this fix, and its reproduction on real processes passes.
 
 **Tests.** `LogSearchTest.logWinsOverItsPrefixWithAHigherStartOffset` and `RetainedLogTest.deletionOfALogSearchIsDurableOnceReported` fail without the fix.
-`forcedElectionExcludesALogThatMissedADeletion` replaces the deletion case of `longerLogLosesIfItDiverges`.
 The reproduction on real processes passes, as does a variant with DeleteRecords on the prefix with the higher epoch, in which no deleted record is served.
 
 **Cost.** One optional field in the response. Such a search takes at least one further report, which brokers send every 250 ms.

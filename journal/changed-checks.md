@@ -244,3 +244,8 @@ Testers (models) who did not write these changes read them, and did not run them
 | `RetentionChecker` | It reads each compacted range, and sums the batches that have records with Kafka's parser. It uses neither the broker's size nor its gap test. It still does not bound the number of gap batches | `measureBytesWithoutGaps` counts a quarter of each batch: 1 of 200 seeds of `RETENTION_CHANGES` fails, and none did before. Without the fault, those and seeds 1 to 1,000 pass |
 | `EntryBatchesTest` | It decodes new entries with the types of version 1, with and without the new components, and requires version 1's bytes from encoding them again | An entry with a new component gets another format version: only the new test of that class fails |
 | `segment-header` | The mutation `segment-header-copy` removes only the check that `SegmentCopier` reaches. A read of a segment without an index depends on the same check | That mutation: `copierSkipsASegmentWithAForeignHeader` and `segmentWithAForeignHeaderAndNoIndexIsNotServed` each fail |
+
+## Forced elections during a log search
+
+`LogSearchTest.forcedElectionExcludesALogThatMissedADeletion` asserted [a loss of records](bug-forced-election-elects-prefix.md). `forcedElectionDuringADeletionDoesNotElectThePrefix`
+has the same answers, and expects the longer log.

@@ -281,8 +281,12 @@ end:
 #define VOTERS(broker) (answered & metadata.replicas & \
     (IS_OUTVOTED(0, broker) | IS_OUTVOTED(1, broker) << 1 | IS_OUTVOTED(2, broker) << 2 | IS_OUTVOTED(3, broker) << 3))
 
-/* The answers that are not higher than that of `broker`. */
-#define IS_NOT_HIGHER(voter, broker) (answer[voter % BROKER_COUNT] <= answer[broker])
+/*
+ * The answers that do not outrank that of `broker`. LogSelection may prefer a lower log to one that is not intact and has
+ * missed the forced election. The model allows that without its further conditions.
+ */
+#define IS_NOT_HIGHER(voter, broker) (answer[voter % BROKER_COUNT] <= answer[broker] || \
+    !HAS(intact, voter) && answer[voter % BROKER_COUNT] < MARKER(forced_epoch))
 #define LOWER_VOTERS(broker) (answered & metadata.replicas & (IS_NOT_HIGHER(0, broker) | \
     IS_NOT_HIGHER(1, broker) << 1 | IS_NOT_HIGHER(2, broker) << 2 | IS_NOT_HIGHER(3, broker) << 3))
 

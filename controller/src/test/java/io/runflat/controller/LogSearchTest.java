@@ -22,10 +22,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The recovery elections after an accepted loss of metadata. The surviving metadata has one partition on brokers 1 and 2. */
 class LogSearchTest {
+    private static final EpochMarker COMMON_MARKER = new EpochMarker(0, 0, 7);
+    private static final EpochMarker DIVERGENT_MARKER = new EpochMarker(3, 100, 9);
+
     private final TestCluster cluster = new TestCluster(4);
     private final PartitionId partitionId = cluster.createPartition("topic", 1, 2);
     private final PartitionId addedId = new PartitionId(partitionId.topicId(), 1);
@@ -228,9 +233,7 @@ class LogSearchTest {
     void unregisteredBrokerStaysKnownWhileASearchMayNeedIt() {
         restartWithKnownBrokers(1, 1, 2, 3, 4, 5);
         reportLog(partitionId, 1, new LogPosition(0, 5));
-        var target = new ElectLeadersRequest.Target(
-                partitionId, cluster.getPartition(partitionId).leaderEpoch());
-        cluster.send(new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, List.of(target), false));
+        forceElection();
         cluster.scheduler.runForMs(1_000);
         assertThat(cluster.getBroker(1).directory.knownBrokerIds).containsExactly(1, 2, 3, 4, 5);
 
@@ -312,9 +315,8 @@ class LogSearchTest {
 
     @Test
     void logWinsOverItsPrefixWithAHigherEpoch() {
-        EpochMarker commonMarker = new EpochMarker(0, 0, 7);
-        reportMarkers(1, new LogPosition(3, 100), 0, commonMarker);
-        reportMarkers(2, new LogPosition(1, 6_000), 0, commonMarker, new EpochMarker(1, 100, 8));
+        reportMarkers(1, new LogPosition(3, 100), 0, COMMON_MARKER);
+        reportMarkers(2, new LogPosition(1, 6_000), 0, COMMON_MARKER, new EpochMarker(1, 100, 8));
         completeSearch(1, 2, 3, 4);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
@@ -332,61 +334,143 @@ class LogSearchTest {
 
     @Test
     void logWinsOverItsPrefixWithAHigherStartOffset() {
-        EpochMarker commonMarker = new EpochMarker(0, 0, 7);
-        reportMarkers(1, new LogPosition(3, 100), 50, commonMarker);
-        reportMarkers(2, new LogPosition(0, 300), 0, commonMarker);
+        reportMarkers(1, new LogPosition(3, 100), 50, COMMON_MARKER);
+        reportMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER);
         completeSearch(1, 2, 3, 4);
         PartitionInfo partition = cluster.getPartition(partitionId);
         assertThat(partition.recovering()).isTrue();
-        assertThat(reportMarkers(2, new LogPosition(0, 300), 0, commonMarker).deletions())
+        assertThat(reportMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER).deletions())
                 .containsExactly(new ReportPositionsRequest.Deletion(
                         partitionId, partition.leaderEpoch(), cluster.getBroker(2).directory.id, 50, 100));
 
-        reportMarkers(2, new LogPosition(0, 300), 50, commonMarker);
+        reportMarkers(2, new LogPosition(0, 300), 50, COMMON_MARKER);
         completeSearch(2);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
     }
 
     @Test
-    void forcedElectionExcludesALogThatMissedADeletion() {
+    void forcedElectionDuringADeletionDoesNotElectThePrefix() {
         reportMarkers(1, new LogPosition(3, 100), 60, new EpochMarker(1, 50, 8));
         reportMarkers(4, new LogPosition(1, 200), 50, new EpochMarker(1, 50, 8));
 
-        var target = new ElectLeadersRequest.Target(
-                partitionId, cluster.getPartition(partitionId).leaderEpoch());
-        cluster.send(new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, List.of(target), false));
+        forceElection();
 
-        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(1);
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(4);
     }
 
     @Test
-    @ExpectedToFail(value = "forced-election-elects-prefix", withExceptions = AssertionError.class)
-    void forcedElectionAfterARestartOfTheSearchWinnerDoesNotElectItsPrefix() {
-        EpochMarker commonMarker = new EpochMarker(0, 0, 7);
-        reportMarkers(1, new LogPosition(3, 100), 0, commonMarker);
-        reportMarkers(2, new LogPosition(0, 300), 0, commonMarker);
-        reportMarkers(3, new LogPosition(0, 299), 0, commonMarker);
+    void brokerWithAPendingDeletionIsAwaited() {
+        reportMarkers(1, new LogPosition(3, 100), 60, COMMON_MARKER);
+        reportMarkers(4, new LogPosition(0, 200), 50, COMMON_MARKER);
         completeSearch(1, 2, 3, 4);
-        cluster.crashBroker(2);
-        cluster.restartBroker(2);
-        reportMarkers(1, new LogPosition(3, 100), 0, commonMarker);
-        reportMarkers(2, new LogPosition(0, 300), 0, commonMarker);
 
-        var target = new ElectLeadersRequest.Target(
-                partitionId, cluster.getPartition(partitionId).leaderEpoch());
-        cluster.send(new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, List.of(target), false));
+        assertThat(queryAwaitedBrokers()).containsExactly(4);
+    }
+
+    @Test
+    void forcedElectionAfterARestartOfTheSearchWinnerDoesNotElectItsPrefix() {
+        crashSearchWinner();
+        cluster.restartBroker(2);
+        reportMarkers(1, new LogPosition(3, 100), 0, COMMON_MARKER);
+        reportMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER);
+
+        forceElection();
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
     }
 
     @Test
-    @ExpectedToFail(value = "log-search-elects-prefix-after-retention", withExceptions = AssertionError.class)
-    void highestLogAppliesTheDeletionOfItsPrefix() {
-        EpochMarker commonMarker = new EpochMarker(0, 0, 7);
-        reportMarkers(1, new LogPosition(0, 100), 50, commonMarker);
+    void forcedElectionWithoutTheSearchWinnerDoesNotElectItsPrefix() {
+        crashSearchWinner();
+        reportMarkers(1, new LogPosition(3, 100), 0, COMMON_MARKER);
+        reportMarkers(3, new LogPosition(0, 299), 0, COMMON_MARKER);
 
-        assertThat(reportMarkers(2, new LogPosition(0, 300), 0, commonMarker).deletions())
+        forceElection();
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(3);
+    }
+
+    @Test
+    void restartedSearchWinnerLeadsAgainAlthoughItsPrefixHasAHigherEpoch() {
+        crashSearchWinner();
+        cluster.restartBroker(2);
+        reportMarkers(1, new LogPosition(3, 100), 0, COMMON_MARKER);
+        reportMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER);
+        reportMarkers(3, new LogPosition(0, 299), 0, COMMON_MARKER);
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
+    }
+
+    /** Broker 3 has followed the winner, so the records of broker 1 from offset 100 on are discarded. */
+    @Test
+    void secondForcedElectionDoesNotRestoreDiscardedRecords() {
+        reportMarkers(2, new LogPosition(0, 100), 0, COMMON_MARKER);
+        reportMarkers(3, new LogPosition(0, 90), 0, COMMON_MARKER);
+        forceElection();
+        int forcedEpoch = cluster.getPartition(partitionId).leaderEpoch();
+        cluster.crashBroker(2);
+        reportMarkers(3, new LogPosition(forcedEpoch, 100), 0, COMMON_MARKER);
+        reportMarkers(1, new LogPosition(0, 300), 0, COMMON_MARKER);
+
+        forceElection();
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(3);
+    }
+
+    @Test
+    void committedRecordsWinOverAnUnacknowledgedRecordOfAHigherEpoch() {
+        reportOffsets(1, new LogPosition(3, 101), 50, 100, COMMON_MARKER, DIVERGENT_MARKER);
+        assertThat(reportOffsets(2, new LogPosition(0, 300), 0, 299, COMMON_MARKER)
+                        .deletions())
+                .map(ReportPositionsRequest.Deletion::prefixEndOffset)
+                .containsExactly(100L);
+        reportOffsets(2, new LogPosition(0, 300), 50, 299, COMMON_MARKER);
+        completeSearch(1, 2, 3, 4);
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
+    }
+
+    /** A log stores its committed offset only with its next entry. */
+    @Test
+    @ExpectedToFail(value = "log-search-elects-unacknowledged-record", withExceptions = AssertionError.class)
+    void onlyAcknowledgedBatchWinsOverAnUnacknowledgedRecordOfAHigherEpoch() {
+        reportOffsets(1, new LogPosition(3, 101), 0, 100, COMMON_MARKER, DIVERGENT_MARKER);
+        reportOffsets(2, new LogPosition(0, 110), 0, 100, COMMON_MARKER);
+        reportOffsets(3, new LogPosition(0, 110), 0, 100, COMMON_MARKER);
+        completeSearch(1, 2, 3, 4);
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
+    }
+
+    /** The columns are broker 1's committed offset, the end offset of its follower, and broker 2's committed offset. */
+    @ParameterizedTest
+    @CsvSource({"101, 100, 299", "100, 101, 299", "100, 100, 100"})
+    void highestLogWinsIfItsFurtherRecordsMayBeAcknowledged(
+            long committedOffset, long followerEndOffset, long otherCommittedOffset) {
+        reportOffsets(1, new LogPosition(3, 102), 0, committedOffset, COMMON_MARKER, DIVERGENT_MARKER);
+        reportOffsets(3, new LogPosition(3, followerEndOffset), 0, 100, COMMON_MARKER, DIVERGENT_MARKER);
+        reportOffsets(2, new LogPosition(0, 300), 0, otherCommittedOffset, COMMON_MARKER);
+        completeSearch(1, 2, 3, 4);
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(1);
+    }
+
+    /** The deletion may depend on the discarded records, such as a snapshot of the group log. */
+    @Test
+    void highestLogIgnoresTheDeletionOfADivergentLog() {
+        reportMarkers(2, new LogPosition(0, 110), 50, COMMON_MARKER);
+
+        assertThat(reportMarkers(1, new LogPosition(3, 300), 0, COMMON_MARKER, DIVERGENT_MARKER)
+                        .deletions())
+                .isNull();
+    }
+
+    @Test
+    void highestLogAppliesTheDeletionOfItsPrefix() {
+        reportMarkers(1, new LogPosition(0, 100), 50, COMMON_MARKER);
+
+        assertThat(reportMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER).deletions())
                 .hasSize(1);
     }
 
@@ -402,6 +486,11 @@ class LogSearchTest {
 
     private ReportPositionsRequest.Response reportMarkers(
             int brokerId, LogPosition position, long logStartOffset, EpochMarker... markers) {
+        return reportOffsets(brokerId, position, logStartOffset, position.offset(), markers);
+    }
+
+    private ReportPositionsRequest.Response reportOffsets(
+            int brokerId, LogPosition position, long logStartOffset, long committedOffset, EpochMarker... markers) {
         TestBroker broker = cluster.getBroker(brokerId);
         var answer = new ReportPositionsRequest.Answer(
                 partitionId,
@@ -413,8 +502,24 @@ class LogSearchTest {
                 null,
                 null,
                 null,
-                List.of(markers));
+                List.of(markers),
+                committedOffset);
         return cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer)));
+    }
+
+    /** Broker 2 wins over its prefix on broker 1, and crashes before it writes its epoch marker. */
+    private void crashSearchWinner() {
+        reportMarkers(1, new LogPosition(3, 100), 0, COMMON_MARKER);
+        reportMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER);
+        reportMarkers(3, new LogPosition(0, 299), 0, COMMON_MARKER);
+        completeSearch(1, 2, 3, 4);
+        cluster.crashBroker(2);
+    }
+
+    private void forceElection() {
+        var target = new ElectLeadersRequest.Target(
+                partitionId, cluster.getPartition(partitionId).leaderEpoch());
+        cluster.send(new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, List.of(target), false));
     }
 
     private void restartWithKnownBrokers(int brokerId, Integer... knownBrokerIds) {

@@ -385,6 +385,7 @@ class RecoveryElectionTest {
                 missingRanges,
                 discardedFrame,
                 waitedMs,
+                null,
                 null);
         cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer)));
     }

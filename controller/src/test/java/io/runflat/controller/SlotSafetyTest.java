@@ -205,6 +205,7 @@ class SlotSafetyTest extends SubstituteFixture {
                 null,
                 null,
                 null,
+                null,
                 null);
         cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer)));
     }

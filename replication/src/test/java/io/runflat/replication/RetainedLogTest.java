@@ -190,6 +190,22 @@ class RetainedLogTest {
     }
 
     @Test
+    void answerHasMarkersAndTheCommittedOffsetUntilTheLogFollowsTheSearchWinner() {
+        cluster.commitValues(1, 2, 3);
+        cluster.replicas.forEach(cluster::waitForCatchUp);
+        startLogSearch();
+        cluster.getBroker(2).crash();
+        cluster.electLeader(2, List.of(2));
+        cluster.electLeader(PartitionInfo.NO_BROKER, List.of());
+        cluster.scheduler.runForMs(1_000);
+
+        ReportPositionsRequest report = findLastReport(1);
+        assertThat(report.search()).isNull();
+        assertThat(report.answers().getFirst().markers()).hasSize(1);
+        assertThat(report.answers().getFirst().committedOffset()).isEqualTo(3);
+    }
+
+    @Test
     void deletionOfALogSearchIsDurableOnceReported() {
         cluster.commitValues(1, 2, 3);
         cluster.replicas.forEach(cluster::waitForCatchUp);
@@ -301,7 +317,6 @@ class RetainedLogTest {
 
     /** The high watermark equals the follower's end offset, which excludes a tail join, as the offsets topic does. */
     @Test
-    @ExpectedToFail(value = "reused-epoch-without-id-loops-follower", withExceptions = AssertionError.class)
     void followerCopiesTheWinnerAfterAnEpochStartedAtTwoOffsetsWithoutMarkerIds() {
         startEpochAtTwoOffsets(EpochMarker.UNKNOWN_ID, EpochMarker.UNKNOWN_ID);
 

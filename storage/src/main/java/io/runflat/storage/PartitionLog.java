@@ -91,15 +91,12 @@ public interface PartitionLog {
     /** Returns the markers of the epochs that overlap {@code range}. */
     List<EpochMarker> listMarkers(OffsetRange range);
 
-    /** Returns the first of {@code peerMarkers} whose epoch another leader has started in this log. The logs differ from there on. */
-    default @Nullable EpochMarker findConflictingMarker(List<EpochMarker> peerMarkers) {
-        for (EpochMarker marker : peerMarkers) {
-            if (!marker.matchesId(findMarkerId(marker.epoch()))) {
-                return marker;
-            }
-        }
-        return null;
-    }
+    /**
+     * Finds the first epoch of {@code peerMarkers} that another leader has started in this log. Returns whichever of its two
+     * markers has the lower offset, from which on the logs differ, or null.
+     */
+    @Nullable
+    EpochMarker findConflictingMarker(List<EpochMarker> peerMarkers);
 
     /**
      * Copies one valid batch whose base offset is {@link #getEndOffset} and whose leader epoch is {@link #getEndEpoch}.

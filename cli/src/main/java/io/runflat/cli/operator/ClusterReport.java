@@ -199,11 +199,13 @@ record ClusterReport(
             output.println("Dynamic settings of all brokers: " + defaultBrokerSettings);
         }
         printPartitions(output, "Offline", offlinePartitions);
-        List<Integer> awaitedBrokers = offlinePartitions.stream()
-                .flatMap(partition -> partition.awaitedBrokers().stream())
-                .distinct()
-                .sorted()
-                .toList();
+        List<Integer> servingBrokers = listAwaitedBrokers(/* isServing= */ true);
+        if (!servingBrokers.isEmpty()) {
+            output.printf(
+                    "The log search waits for the running brokers %s to report their logs or to store a deletion. If this persists, check their disks.%n",
+                    servingBrokers);
+        }
+        List<Integer> awaitedBrokers = listAwaitedBrokers(/* isServing= */ false);
         if (!awaitedBrokers.isEmpty()) {
             output.printf(
                     "Start brokers %s, which may hold the only copy of acknowledged records. If their data is lost, run: runflat partition force-election --all%n",
@@ -221,6 +223,19 @@ record ClusterReport(
         printPartitions(output, "Reassigning", reassigningPartitions);
         printPartitions(output, "With substitutes", substitutedPartitions);
         BackfillReport.printReports(output, backfills);
+    }
+
+    private List<Integer> listAwaitedBrokers(boolean isServing) {
+        List<Integer> servingIds = brokers.stream()
+                .filter(broker -> broker.state().equals("serving"))
+                .map(Broker::id)
+                .toList();
+        return offlinePartitions.stream()
+                .flatMap(partition -> partition.awaitedBrokers().stream())
+                .distinct()
+                .filter(brokerId -> servingIds.contains(brokerId) == isServing)
+                .sorted()
+                .toList();
     }
 
     private static List<?> createRow(Broker broker) {

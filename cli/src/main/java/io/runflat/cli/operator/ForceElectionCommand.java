@@ -78,7 +78,9 @@ final class ForceElectionCommand extends OperatorCommand {
         List<String> describeLines() {
             List<String> lines = new ArrayList<>(List.of(topic + "-" + partition + ": " + message));
             for (ReplicaPosition replica : replicas) {
-                String copy = replica.intact() ? ", intact" : ", but its disk lost data or was replaced";
+                String copy = replica.intact()
+                        ? ", intact"
+                        : ", but its disk lost data or was replaced, or it has not rejoined since a forced election";
                 List<OffsetRange> missingRanges = replica.missingRanges();
                 String gaps = missingRanges == null || missingRanges.isEmpty()
                         ? ""

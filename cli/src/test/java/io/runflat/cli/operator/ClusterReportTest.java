@@ -118,6 +118,13 @@ class ClusterReportTest {
         assertThat(printLogSearch(List.of())).contains("too few logs", "force-election");
     }
 
+    @Test
+    void logSearchThatWaitsForARunningBrokerSuggestsNoForcedElection() {
+        assertThat(printLogSearch(List.of(2)))
+                .contains("running brokers [2]", "store a deletion")
+                .doesNotContain("too few logs", "force-election");
+    }
+
     private static String printLogSearch(List<Integer> awaitedIds) {
         var info = new PartitionInfo(
                 List.of(1),

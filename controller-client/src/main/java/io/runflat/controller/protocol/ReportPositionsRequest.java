@@ -39,7 +39,9 @@ public record ReportPositionsRequest(
      * @param missingRanges cover the offsets that the log cannot read; null from a broker of version 1 or 2
      * @param discardedFrame whether the directory's recovery discarded a WAL frame that may have been durable
      * @param waitedMs for how long this incarnation has answered the election
-     * @param markers those of the log's last epochs that start below its end offset; null outside a log search
+     * @param markers those of the log's last epochs that start below its end offset; null unless the log
+     *     precedes a log search or a forced election
+     * @param committedOffset null if {@code markers} is
      */
     public record Answer(
             PartitionId partitionId,
@@ -51,14 +53,15 @@ public record ReportPositionsRequest(
             @Nullable List<OffsetRange> missingRanges,
             @Nullable Boolean discardedFrame,
             @Nullable Long waitedMs,
-            @Nullable List<EpochMarker> markers) {
+            @Nullable List<EpochMarker> markers,
+            @Nullable Long committedOffset) {
         public Answer(
                 PartitionId partitionId,
                 int leaderEpoch,
                 DirectoryId directoryId,
                 LogPosition position,
                 @Nullable Long logStartOffset) {
-            this(partitionId, leaderEpoch, directoryId, position, logStartOffset, null, null, null, null, null);
+            this(partitionId, leaderEpoch, directoryId, position, logStartOffset, null, null, null, null, null, null);
         }
     }
 

@@ -4,6 +4,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
+import io.runflat.controller.partition.LogSelection.MissedDeletion;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ElectLeadersRequest;
 import io.runflat.controller.protocol.ElectLeadersRequest.ReplicaPosition;
@@ -18,7 +19,6 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
-import io.runflat.storage.EpochMarker;
 import io.runflat.storage.OffsetRange;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -71,43 +72,6 @@ public final class RecoveryElections {
 
     private record Report(long brokerEpoch, Answer answer) {}
 
-    private record Candidate(
-            int brokerId,
-            DirectoryId directoryId,
-            LogPosition position,
-            long logStartOffset,
-            boolean complete,
-            boolean intact,
-            ReplicaCondition condition,
-            @Nullable List<OffsetRange> missingRanges,
-            long waitedMs,
-            List<EpochMarker> markers) {
-        /** Returns whether this log continues after the last record of {@code other}. */
-        boolean extendsLog(Candidate other) {
-            long endOffset = other.position.offset();
-            return position.offset() > endOffset && (endOffset == 0 || hasSameMarkerBelow(other, endOffset));
-        }
-
-        private boolean hasSameMarkerBelow(Candidate other, long offset) {
-            EpochMarker marker = findMarkerBelow(offset);
-            EpochMarker otherMarker = other.findMarkerBelow(offset);
-            return marker != null
-                    && otherMarker != null
-                    && marker.getPosition().equals(otherMarker.getPosition())
-                    && marker.matchesId(otherMarker.id());
-        }
-
-        private @Nullable EpochMarker findMarkerBelow(long offset) {
-            return markers.reversed().stream()
-                    .filter(marker -> marker.offset() < offset)
-                    .findFirst()
-                    .orElse(null);
-        }
-    }
-
-    /** {@code extension} continues {@code prefix}, but has a lower start offset. */
-    private record MissedDeletion(Candidate extension, Candidate prefix) {}
-
     private static final class Election {
         private final int leaderEpoch;
         /** A metadata version that includes the start of this election. */
@@ -120,7 +84,11 @@ public final class RecoveryElections {
         /** The time since the election first had enough intact answers, or -1. */
         private long waitedMs = -1;
 
+        /** Set while a log search waits for nothing else. */
+        private @Nullable MissedDeletion awaitedDeletion;
+
         private long searchedMs;
+        private boolean deletionReported;
         private boolean waitReported;
         private boolean missingLogsReported;
 
@@ -168,14 +136,15 @@ public final class RecoveryElections {
             }
             // A log search advances with the time, since it also depends on the brokers that have no log.
             if (partition.isSearchingLogs()) {
-                MissedDeletion missed = findMissedDeletion(collectCandidates(partition, election));
+                MissedDeletion missed = selectLog(partition, collectCandidates(partition, election))
+                        .findMissedDeletion();
                 if (missed != null && missed.extension().brokerId() == request.brokerId()) {
                     deletions.add(new Deletion(
                             answer.partitionId(),
                             answer.leaderEpoch(),
                             answer.directoryId(),
                             missed.prefix().logStartOffset(),
-                            missed.prefix().position().offset()));
+                            missed.prefix().findCommonEndOffset(missed.extension())));
                 }
             } else if (advanceElection(answer.partitionId(), election, 0)) {
                 elections.remove(answer.partitionId());
@@ -195,14 +164,20 @@ public final class RecoveryElections {
     /** Returns the brokers for which a log search waits. The result has no meaning while no partition is in one. */
     public List<Integer> findSearchAwaitedBrokers() {
         searchProgress.updateVersions();
-        return searchProgress.findPendingBrokers(elections.entrySet().stream()
-                .filter(entry -> {
-                    PartitionInfo partition = state.findPartition(entry.getKey());
-                    return partition != null && partition.isSearchingLogs();
-                })
-                .mapToLong(entry -> entry.getValue().metadataVersion)
-                .max()
-                .orElse(1));
+        Set<Integer> awaitedIds = new TreeSet<>();
+        long metadataVersion = 1;
+        for (Map.Entry<PartitionId, Election> entry : elections.entrySet()) {
+            PartitionInfo partition = state.findPartition(entry.getKey());
+            Election election = entry.getValue();
+            if (partition != null && partition.isSearchingLogs()) {
+                metadataVersion = Math.max(metadataVersion, election.metadataVersion);
+                if (election.awaitedDeletion != null) {
+                    awaitedIds.add(election.awaitedDeletion.extension().brokerId());
+                }
+            }
+        }
+        awaitedIds.addAll(searchProgress.findPendingBrokers(metadataVersion));
+        return List.copyOf(awaitedIds);
     }
 
     public void advanceTime(long elapsedMs) {
@@ -262,10 +237,10 @@ public final class RecoveryElections {
     /** No timeout applies, since one absent broker may hold any number of acknowledged records. */
     private boolean advanceSearch(
             PartitionId partitionId, PartitionInfo partition, Election election, List<Candidate> candidates) {
-        if (searchProgress.isComplete(election.metadataVersion) && hasQuorum(partition, candidates)) {
-            if (findMissedDeletion(candidates) != null) {
-                return false;
-            }
+        boolean hasAllAnswers = searchProgress.isComplete(election.metadataVersion) && hasQuorum(partition, candidates);
+        election.awaitedDeletion =
+                hasAllAnswers ? selectLog(partition, candidates).findMissedDeletion() : null;
+        if (hasAllAnswers && election.awaitedDeletion == null) {
             partitions.writeChange(partitionId, createElection(partition, candidates, /* isForced= */ true));
             return true;
         }
@@ -311,6 +286,16 @@ public final class RecoveryElections {
             PartitionId partitionId, PartitionInfo partition, Election election, List<Candidate> candidates) {
         if (!searchProgress.isComplete(election.metadataVersion)) {
             reportWait(partitionId, election, () -> findPossibleCopies(partition, election, candidates));
+        } else if (election.awaitedDeletion != null) {
+            if (!election.deletionReported) {
+                election.deletionReported = true;
+                LOG.warn(
+                        "Partition {}-{} has no leader: its log search waits for the disk of broker {} to store log start offset {}",
+                        state.getTopic(partitionId.topicId()).getName(),
+                        partitionId.index(),
+                        election.awaitedDeletion.extension().brokerId(),
+                        election.awaitedDeletion.prefix().logStartOffset());
+            }
         } else if (!election.missingLogsReported) {
             election.missingLogsReported = true;
             LOG.warn(
@@ -343,7 +328,8 @@ public final class RecoveryElections {
                             condition,
                             answer.missingRanges(),
                             Objects.requireNonNullElse(answer.waitedMs(), 0L),
-                            Objects.requireNonNullElse(answer.markers(), List.of())));
+                            Objects.requireNonNullElse(answer.markers(), List.of()),
+                            Objects.requireNonNullElse(answer.committedOffset(), 0L)));
                 }
             }
         }
@@ -376,44 +362,16 @@ public final class RecoveryElections {
      * every log was read from its disk and is retained.
      */
     private static Candidate chooseWinner(PartitionInfo partition, List<Candidate> candidates) {
-        if (partition.isSearchingLogs()) {
-            return chooseSearchWinner(candidates);
+        if (partition.isSearchingLogs() || !hasQuorum(partition, candidates)) {
+            return selectLog(partition, candidates).getWinner();
         }
-        boolean requiresIntact = hasQuorum(partition, candidates);
-        return Collections.max(
-                candidates.stream()
-                        .filter(candidate -> candidate.intact() || !requiresIntact)
-                        .toList(),
-                CANDIDATE_ORDER);
+        return Collections.max(candidates.stream().filter(Candidate::intact).toList(), CANDIDATE_ORDER);
     }
 
-    /**
-     * Controllers that continued from an old disk may have elected an outdated replica, whose epoch marker then outranks
-     * acknowledged records. A log that extends the highest one discards only such markers, so it wins instead, once it has
-     * applied the same deletions.
-     */
-    private static Candidate chooseSearchWinner(List<Candidate> candidates) {
-        Candidate highest = Collections.max(candidates, CANDIDATE_ORDER);
-        List<Candidate> extensions = candidates.stream()
-                .filter(candidate ->
-                        candidate.extendsLog(highest) && candidate.logStartOffset() >= highest.logStartOffset())
-                .toList();
-        return extensions.isEmpty() ? highest : chooseSearchWinner(extensions);
-    }
-
-    /** Returns the first deletion that excludes a highest extension from {@link #chooseSearchWinner}, or null. */
-    private static @Nullable MissedDeletion findMissedDeletion(List<Candidate> candidates) {
-        Candidate prefix = null;
-        for (Candidate candidate :
-                candidates.stream().sorted(CANDIDATE_ORDER.reversed()).toList()) {
-            if (prefix == null || candidate.extendsLog(prefix)) {
-                if (prefix != null && candidate.logStartOffset() < prefix.logStartOffset()) {
-                    return new MissedDeletion(candidate, prefix);
-                }
-                prefix = candidate;
-            }
-        }
-        return null;
+    private static LogSelection selectLog(PartitionInfo partition, List<Candidate> candidates) {
+        return new LogSelection(
+                partition,
+                candidates.stream().sorted(CANDIDATE_ORDER.reversed()).toList());
     }
 
     private static boolean hasQuorum(PartitionInfo partition, List<Candidate> candidates) {
@@ -421,8 +379,8 @@ public final class RecoveryElections {
     }
 
     /**
-     * Returns whether every admitted replica has answered, intact unless it is revoked, and no position is above the intact
-     * ones. A higher one may have records that an intact replica has lost unnoticed.
+     * Returns whether every admitted replica has answered, intact unless it is revoked, and {@link LogSelection}
+     * prefers an intact one. Any other may have records that an intact replica has lost unnoticed.
      */
     private static boolean hasAllCopies(PartitionInfo partition, List<Candidate> candidates) {
         List<Integer> answeredIds = candidates.stream()
@@ -431,7 +389,7 @@ public final class RecoveryElections {
                 .toList();
         return !answeredIds.isEmpty()
                 && groupAdmittedReplicasBySlot(partition).stream().allMatch(answeredIds::containsAll)
-                && Collections.max(candidates, CANDIDATE_ORDER).intact();
+                && selectLog(partition, candidates).getWinner().intact();
     }
 
     private static long countIntactSlots(PartitionInfo partition, List<Candidate> candidates) {
@@ -546,9 +504,12 @@ public final class RecoveryElections {
     private String describeLoss(
             PartitionInfo partition, Election election, Candidate winner, List<Candidate> candidates) {
         StringBuilder message = new StringBuilder(
-                "Broker %d has the highest position %s; %d of %d required intact replicas answered; acknowledged records after that position may be lost"
+                "Broker %d has the %s position %s; %d of %d required intact replicas answered; acknowledged records after that position may be lost"
                         .formatted(
                                 winner.brokerId(),
+                                winner.equals(Collections.max(candidates, CANDIDATE_ORDER))
+                                        ? "highest"
+                                        : "records that a log with a higher epoch lacks, up to",
                                 winner.position(),
                                 countIntactSlots(partition, candidates),
                                 getRequiredIntactCount(partition)));

@@ -166,6 +166,7 @@ final class PositionReporter {
                 new ElectionId(replica.getId(), replica.getInfo().leaderEpoch());
         long startTimeMs = previousStartTimesMs.getOrDefault(electionId, shard.getTimeMs());
         startTimesMs.put(electionId, startTimeMs);
+        boolean needsComparison = replica.getInfo().isSearchingLogs() || replica.hasMissedForcedElection();
         return new Answer(
                 replica.getId(),
                 replica.getInfo().leaderEpoch(),
@@ -177,7 +178,8 @@ final class PositionReporter {
                 listMissingRanges(replica.getLog()),
                 replica.getDirectory().hasDiscardedFrame(),
                 shard.getTimeMs() - startTimeMs,
-                replica.getInfo().isSearchingLogs() ? listLastMarkers(replica.getLog()) : null);
+                needsComparison ? listLastMarkers(replica.getLog()) : null,
+                needsComparison ? replica.getLog().getCommittedOffset() : null);
     }
 
     private static List<EpochMarker> listLastMarkers(PartitionLog log) {

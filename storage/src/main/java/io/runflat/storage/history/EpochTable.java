@@ -81,10 +81,32 @@ public final class EpochTable implements EpochHistory {
 
     /** Returns {@link EpochMarker#UNKNOWN_ID} if {@code epoch} has no marker. */
     public long findMarkerId(int epoch) {
+        EpochMarker marker = findMarker(epoch);
+        return marker == null ? EpochMarker.UNKNOWN_ID : marker.id();
+    }
+
+    /** See {@link io.runflat.storage.PartitionLog#findConflictingMarker}. */
+    public @Nullable EpochMarker findConflictingMarker(List<EpochMarker> peerMarkers) {
+        for (EpochMarker peerMarker : peerMarkers) {
+            EpochMarker marker = findMarker(peerMarker.epoch());
+            if (marker != null
+                    && (!marker.matchesId(peerMarker.id())
+                            || startsAfterOffset(marker, markers, peerMarker.offset())
+                            || startsAfterOffset(peerMarker, peerMarkers, marker.offset()))) {
+                return marker.offset() < peerMarker.offset() ? marker : peerMarker;
+            }
+        }
+        return null;
+    }
+
+    /** The epoch of the first of {@code logMarkers} may start earlier, because a snapshot can put that marker at the log start. */
+    private static boolean startsAfterOffset(EpochMarker marker, List<EpochMarker> logMarkers, long offset) {
+        return marker.offset() > offset && !marker.equals(logMarkers.getFirst());
+    }
+
+    private @Nullable EpochMarker findMarker(int epoch) {
         int index = countLeadingMarkers(marker -> marker.epoch() < epoch);
-        return index < markers.size() && markers.get(index).epoch() == epoch
-                ? markers.get(index).id()
-                : EpochMarker.UNKNOWN_ID;
+        return index < markers.size() && markers.get(index).epoch() == epoch ? markers.get(index) : null;
     }
 
     public void appendMarker(int epoch, long offset, long markerId) {

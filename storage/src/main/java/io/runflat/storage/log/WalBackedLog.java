@@ -129,6 +129,11 @@ final class WalBackedLog implements PartitionLog {
     }
 
     @Override
+    public @Nullable EpochMarker findConflictingMarker(List<EpochMarker> peerMarkers) {
+        return state.epochs.findConflictingMarker(peerMarkers);
+    }
+
+    @Override
     public List<EpochMarker> listMarkers(OffsetRange range) {
         return state.epochs.listMarkers(range);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.LogPosition;
 import io.runflat.storage.EpochMarker;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +18,26 @@ final class EpochTableTest {
         table.appendMarker(4, 10, EpochMarker.UNKNOWN_ID);
         table.appendMarker(6, 10, EpochMarker.UNKNOWN_ID);
         table.appendMarker(8, 20, EpochMarker.UNKNOWN_ID);
+    }
+
+    @Test
+    void epochAtTwoOffsetsConflictsFromTheLowerOneUnlessTheHigherMarkerIsTheFirst() {
+        var initialMarker = new EpochMarker(0, 0, EpochMarker.UNKNOWN_ID);
+        var lowerMarker = new EpochMarker(1, 10, EpochMarker.UNKNOWN_ID);
+        var higherMarker = new EpochMarker(1, 30, EpochMarker.UNKNOWN_ID);
+        EpochTable localTable = new EpochTable(() -> 50);
+
+        localTable.replaceMarkers(List.of(lowerMarker));
+        assertThat(localTable.findConflictingMarker(List.of(initialMarker, higherMarker)))
+                .isEqualTo(lowerMarker);
+        assertThat(localTable.findConflictingMarker(List.of(higherMarker))).isNull();
+
+        localTable.replaceMarkers(List.of(initialMarker, higherMarker));
+        assertThat(localTable.findConflictingMarker(List.of(lowerMarker))).isEqualTo(lowerMarker);
+
+        localTable.replaceMarkers(List.of(higherMarker));
+        assertThat(localTable.findConflictingMarker(List.of(initialMarker, lowerMarker)))
+                .isNull();
     }
 
     @Test

@@ -1,0 +1,61 @@
+package io.runflat.controller.partition;
+
+import io.runflat.common.DirectoryId;
+import io.runflat.common.LogPosition;
+import io.runflat.metadata.ReplicaCondition;
+import io.runflat.storage.EpochMarker;
+import io.runflat.storage.OffsetRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A log that has answered a recovery election.
+ *
+ * @param markers those of the last epochs that start below the end offset; empty if the answer has none
+ * @param committedOffset a lower bound, because a log stores it only with its next entry
+ */
+record Candidate(
+        int brokerId,
+        DirectoryId directoryId,
+        LogPosition position,
+        long logStartOffset,
+        boolean complete,
+        boolean intact,
+        ReplicaCondition condition,
+        @Nullable List<OffsetRange> missingRanges,
+        long waitedMs,
+        List<EpochMarker> markers,
+        long committedOffset) {
+    /** Returns whether {@code other} has every record of this log, apart from deletions. */
+    boolean isPrefixOf(Candidate other) {
+        return findCommonEndOffset(other) == position.offset();
+    }
+
+    /** Returns the offset up to which the markers show that both logs have the same records, or 0. */
+    long findCommonEndOffset(Candidate other) {
+        for (EpochMarker marker : markers.reversed()) {
+            if (other.hasMarker(marker)) {
+                return Math.min(findEpochEndOffset(marker.epoch()), other.findEpochEndOffset(marker.epoch()));
+            }
+        }
+        return 0;
+    }
+
+    private boolean hasMarker(EpochMarker expected) {
+        for (EpochMarker marker : markers) {
+            if (marker.getPosition().equals(expected.getPosition())) {
+                return marker.matchesId(expected.id());
+            }
+        }
+        return false;
+    }
+
+    private long findEpochEndOffset(int epoch) {
+        for (EpochMarker marker : markers) {
+            if (marker.epoch() > epoch) {
+                return marker.offset();
+            }
+        }
+        return position.offset();
+    }
+}
