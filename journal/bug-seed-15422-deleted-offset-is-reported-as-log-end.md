@@ -9,4 +9,4 @@
 
 **Cost.** None.
 
-**Test.** `FetchTest.reportsNoLogEndBelowADeletionThatPrecedesTheConfirmation` fails without the fix. Its first draft let time pass between the commit and the deletion, and passed without it.
+**Test.** `FetchTest.reportsNoLogEndBelowADeletionThatPrecedesTheConfirmation` and its twin for a follower fail without the fix. On real processes, a tester (a model) saw 10 outdated ends before it, and none of 197,663 after it. The test's first draft let time pass between the commit and the deletion, and passed without it.

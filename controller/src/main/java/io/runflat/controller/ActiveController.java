@@ -101,7 +101,7 @@ final class ActiveController {
         this.writer = writer;
         this.state = writer.getState();
         this.adminQueue = new AdminQueue(loop, writer::getRecordCount);
-        this.resourceVersions = new ResourceVersions(state, writer.getCommittedVersion());
+        this.resourceVersions = new ResourceVersions(state, writer.getTerm(), writer.getCommittedVersion());
         this.partitions = new PartitionControl(writer, config.substitutes());
         this.brokers = new BrokerControl(
                 config.sessionTimeoutMs(),
@@ -301,6 +301,9 @@ final class ActiveController {
                     Supplier<@Nullable R> result = handler.apply(request);
                     if (writer.getWrittenVersion() > writer.getAppendedVersion()) {
                         access.recordChanges(writer.getWrittenVersion());
+                        if (access.hasChanges()) {
+                            writer.markAdminChange();
+                        }
                     }
                     responses.sendAfterBrokersApply(
                             responder,

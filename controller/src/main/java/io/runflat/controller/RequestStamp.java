@@ -42,6 +42,11 @@ record RequestStamp(
         return timeMs > earliestStartMs + RequestOrigin.MAX_REORDERING_MS;
     }
 
+    boolean wasOvertakenBeforeTerm(long term) {
+        Long laterChangeTerm = age == null ? null : age.laterChangeTerm();
+        return laterChangeTerm != null && laterChangeTerm < term;
+    }
+
     @Nullable
     Long getConnectionId() {
         return age == null ? null : age.connectionId();

@@ -42,17 +42,22 @@ final class ResourceVersions {
     private static final String ACL_DELETIONS = "acl-deletions";
 
     private final MetadataState state;
+    private final long term;
     private final long[] versions = new long[SLOT_COUNT];
     private final LatestTimes startTimes = new LatestTimes(SLOT_COUNT);
 
     /** Like {@link #startTimes}, by resource and client connection. */
     private final LatestTimes connectionStartTimes = new LatestTimes(SLOT_COUNT);
 
+    /** Like {@link #startTimes}, without the connection that has the latest time. */
+    private final LatestTimes secondStartTimes = new LatestTimes(SLOT_COUNT);
+
     private final AclChangeHistory<Acl> aclCreations = new AclChangeHistory<>();
     private final AclChangeHistory<AclFilter> aclDeletions = new AclChangeHistory<>();
 
-    ResourceVersions(MetadataState state, long initialVersion) {
+    ResourceVersions(MetadataState state, long term, long initialVersion) {
         this.state = state;
+        this.term = term;
         Arrays.fill(versions, initialVersion);
     }
 
@@ -127,6 +132,7 @@ final class ResourceVersions {
         private final ControllerRequest<?> request;
         private final RequestStamp stamp;
         private final List<String> changedKeys = new ArrayList<>();
+        private boolean hasDependencies;
         private long requiredVersion;
         private long latestStartTimeMs = Long.MIN_VALUE;
 
@@ -142,6 +148,10 @@ final class ResourceVersions {
 
         /** Returns whether a conflicting change may have been requested after the client of this request had timed out. */
         boolean hasNewerChange() {
+            // The resources of an earlier term's changes are unknown.
+            if (hasDependencies && stamp.wasOvertakenBeforeTerm(term)) {
+                return true;
+            }
             return stamp.mayHaveTimedOutBefore(latestStartTimeMs)
                     && switch (request) {
                         // All ACLs share two keys, so the time alone does not show a conflict.
@@ -156,6 +166,10 @@ final class ResourceVersions {
                     };
         }
 
+        boolean hasChanges() {
+            return !changedKeys.isEmpty();
+        }
+
         void recordChanges(long version) {
             if (request instanceof CreateAclsRequest creation) {
                 aclCreations.recordChanges(creation.acls(), stamp);
@@ -164,18 +178,24 @@ final class ResourceVersions {
             }
             for (String key : changedKeys) {
                 versions[getSlot(key)] = version;
+                secondStartTimes.recordTime(key, Math.min(getForeignStartTimeMs(key), stamp.latestStartMs()));
                 startTimes.recordTime(key, stamp.latestStartMs());
                 connectionStartTimes.recordTime(getConnectionKey(key), stamp.latestStartMs());
             }
         }
 
         private void addDependency(String key) {
+            hasDependencies = true;
             requiredVersion = Math.max(requiredVersion, versions[getSlot(key)]);
-            // The requests of one connection are in order, even if their arrival intervals overlap.
+            latestStartTimeMs = Math.max(latestStartTimeMs, getForeignStartTimeMs(key));
+        }
+
+        /** Omits this request's connection, whose requests are in order even if their arrival intervals overlap. */
+        private long getForeignStartTimeMs(String key) {
             long startTimeMs = startTimes.getLatestTimeMs(key);
-            if (startTimeMs > connectionStartTimes.getLatestTimeMs(getConnectionKey(key))) {
-                latestStartTimeMs = Math.max(latestStartTimeMs, startTimeMs);
-            }
+            return startTimeMs > connectionStartTimes.getLatestTimeMs(getConnectionKey(key))
+                    ? startTimeMs
+                    : secondStartTimes.getLatestTimeMs(key);
         }
 
         private String getConnectionKey(String key) {

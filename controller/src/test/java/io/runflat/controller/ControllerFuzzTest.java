@@ -61,7 +61,7 @@ class ControllerFuzzTest extends FuzzTest {
                     formationId,
                     fixture.cluster.getImage().version(),
                     request,
-                    new ClientMessage.RequestAge(0, 0, 1, 0L)))));
+                    new ClientMessage.RequestAge(0, 0, 1, 0L, null)))));
         }
         seeds.add(FuzzMessage.encodeInput(
                 encodeMessage(new ClientMessage.Subscription(formationId, 2)),

@@ -366,6 +366,21 @@ class DelayedAdminRequestTest {
     }
 
     @Test
+    void refusesPipelinedRequestAfterANewerChangeWithinItsPredecessorsArrivalInterval() {
+        long earliestNanos = broker.process.getMonotonicNanos();
+        cluster.scheduler.runForMs(2_000);
+        RequestOrigin newer = createOrigin();
+        cluster.scheduler.runForMs(300);
+        long readNanos = broker.process.getMonotonicNanos();
+        RequestOrigin pipelined = createOrigin(readNanos, new ArrivalInterval(earliestNanos, readNanos));
+        assertSucceeds(forwardRequest(createAlteration(3_000), pipelined));
+        assertSucceeds(forwardRequest(createAlteration(2_000), newer));
+
+        assertRefused(forwardRequest(createAlteration(1_000), pipelined));
+        assertThat(getRetentionMs()).isEqualTo(2_000);
+    }
+
+    @Test
     void refusesTheSecondOfTwoRequestsWhoseOrderInAPauseIsUnknown() {
         RequestOrigin newer = waitInPausedBroker();
         assertSucceeds(forwardRequest(createAlteration(2_000), newer));
@@ -460,6 +475,25 @@ class DelayedAdminRequestTest {
 
         assertSucceeds(forwardRequest(createAlteration(1_000), origin));
         assertThat(getRetentionMs()).isEqualTo(1_000);
+    }
+
+    /** A {@code laterRetentionMs} of 5,000 writes no record. */
+    @ParameterizedTest
+    @CsvSource({"2000, false", "5000, false", "2000, true"})
+    void refusesRequestThatWasOvertakenBeforeAnElection(long laterRetentionMs, boolean hasChangeInNewTerm) {
+        setRetention(5_000);
+        RequestOrigin origin = createOrigin();
+        cluster.scheduler.runForMs(1_500);
+        setRetention(laterRetentionMs);
+        cluster.electController(TestCluster.FIRST_CONTROLLER + 1);
+        cluster.scheduler.runForMs(2_000);
+        if (hasChangeInNewTerm) {
+            assertSucceeds(cluster.sendAsync(createReassignment(4, 3, 2)));
+        }
+
+        assertRefused(forwardRequest(createAlteration(1_000), origin));
+        assertThat(getRetentionMs()).isEqualTo(laterRetentionMs);
+        assertSucceeds(forwardRequest(createAlteration(1_000), createOrigin()));
     }
 
     private <R> CompletableFuture<R> forwardThroughBroker(int brokerId, ControllerRequest<R> request) {

@@ -45,16 +45,23 @@ public abstract class InMemoryPartition implements Partition {
     protected long highWatermark;
     protected final AppendTimes appendTimes = new AppendTimes();
     private final PartitionId id;
+    private final long openTimeNanos;
 
     protected InMemoryPartition(PartitionId id, int brokerId, EventLoop loop, List<ByteBuf> batches) {
         this.id = id;
         this.brokerId = brokerId;
         this.loop = loop;
+        this.openTimeNanos = loop.getClock().getMonotonicNanos();
         this.batches = batches;
     }
 
     public void notifyListeners() {
         loop.execute(() -> List.copyOf(listeners).forEach(Runnable::run));
+    }
+
+    @Override
+    public long getOpenTimeNanos() {
+        return openTimeNanos;
     }
 
     @Override

@@ -384,6 +384,21 @@ class FetchTest {
     }
 
     @Test
+    void followerReportsNoLogEndBelowADeletionThatPrecedesTheConfirmation() {
+        addBatches(0, 10);
+        partition.autoCommit = false;
+        followWithoutLeaseRenewal();
+        client.sendRequest(
+                createFetch(topic, createPosition(0, 1)).setMaxWaitMs(0).setRackId("a"), 11);
+        assertThat(client.hasResponseWithin(100)).isFalse();
+
+        partition.commitBatches();
+        partition.startOffset = 2;
+
+        assertThat(receiveResults()).map(PartitionData::highWatermark).containsExactly(-1L);
+    }
+
+    @Test
     void reportsNoLogEndBelowADeletionThatPrecedesTheConfirmation() {
         addBatches(0, 10);
         partition.followersAnswer = false;

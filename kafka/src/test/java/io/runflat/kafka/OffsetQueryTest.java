@@ -408,6 +408,25 @@ class OffsetQueryTest {
         assertThat(partition.startOffset).isEqualTo(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void delayedDeletionOfAnExplicitOffsetSparesATopicThatWasCreatedLater(boolean isCreatedLater) {
+        TopicInfo ordersTopic = broker.createTopic("orders", 1);
+        broker.process.pause();
+        client.sendRequest(createDeletion("orders", 2).setTimeoutMs(30_000), 2);
+        broker.scheduler.runForMs(1_500);
+        if (isCreatedLater) {
+            broker.deleteTopic(ordersTopic);
+            ordersTopic = broker.createTopic("orders", 1);
+        }
+        FakePartition orders = broker.getPartition(ordersTopic, 0);
+        orders.addBatch(createBatch("none", 1, 1, 2, 3));
+        broker.process.resume();
+
+        assertThat(client.hasResponseWithin(1_000)).isTrue();
+        assertThat(orders.startOffset).isEqualTo(isCreatedLater ? 0 : 2);
+    }
+
     private ListOffsetsPartitionResponse listOffset(long timestamp, int version) {
         var topicData = new ListOffsetsRequestData.ListOffsetsTopic()
                 .setName(topic.name())

@@ -116,6 +116,9 @@ public interface Partition {
      */
     long findEndOffsetBetween(long fromNanos, long toNanos);
 
+    /** Returns the monotonic time at which this process opened the replica, which follows the creation of its topic. */
+    long getOpenTimeNanos();
+
     /**
      * Reads committed batches, in either role, from the one that contains {@code offset}, which is at least the log
      * start offset. At or above the high watermark it reads nothing. After {@link ReadStatus#PENDING}, the listeners

@@ -54,6 +54,7 @@ public final class BrokerLifecycle {
     private final Transport transport;
     private final Consumer<String> onFatalError;
     private final CommittedMetadata metadata = new CommittedMetadata();
+    private final AdminChangeTimes adminChangeTimes = new AdminChangeTimes();
     private final CompletableFuture<Void> serving = new CompletableFuture<>();
     private final ClusterClock clusterClock;
     private final BrokerDirectories directories;
@@ -107,6 +108,8 @@ public final class BrokerLifecycle {
         this.peerMonitor = new PeerMonitor(identity.brokerId(), loop, transport, clusterClock, publisher);
         this.controllerProber = new ControllerProber(client.getLocator(), loop, transport);
         this.shutdown = new GracefulShutdown(identity.brokerId(), loop);
+        metadata.setAdminChangeListener(term ->
+                adminChangeTimes.recordChange(term, controlLoop.getClock().getMonotonicNanos()));
     }
 
     /** Requests wait until {@link #start} has found the active controller. */
@@ -287,6 +290,11 @@ public final class BrokerLifecycle {
         @Override
         public boolean wasFencedSince(long timeNanos) {
             return isFenced() || lastFencedTimeNanos - timeNanos > 0;
+        }
+
+        @Override
+        public @Nullable Long findTermOfAdminChangeAfter(long timeNanos) {
+            return adminChangeTimes.findTermOfChangeAfter(timeNanos);
         }
 
         private boolean isFenced() {

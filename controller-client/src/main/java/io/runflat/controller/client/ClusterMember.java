@@ -30,6 +30,11 @@ public interface ClusterMember {
         return false;
     }
 
+    /** Returns {@link ClientMessage.RequestAge#laterChangeTerm} for the monotonic {@code timeNanos}. */
+    default @Nullable Long findTermOfAdminChangeAfter(long timeNanos) {
+        return null;
+    }
+
     default ClientMessage.@Nullable Subscription createSubscription() {
         return null;
     }

@@ -218,7 +218,8 @@ public final class ControllerClient implements ControllerChannel {
                 getAgeMs(arrival.latestNanos()),
                 getAgeMs(arrival.earliestNanos()),
                 origin.acceptTimeNanos(),
-                clockOffsetMs == null ? null : loop.getClock().getMonotonicMs() + clockOffsetMs);
+                clockOffsetMs == null ? null : loop.getClock().getMonotonicMs() + clockOffsetMs,
+                member.findTermOfAdminChangeAfter(origin.getConcurrencyEndNanos()));
     }
 
     private int getAgeMs(long timeNanos) {

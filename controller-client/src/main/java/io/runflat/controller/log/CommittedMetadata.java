@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Defines the entries and snapshots of the metadata log, and replays them on controllers and brokers. Single-threaded. */
@@ -43,8 +44,13 @@ public final class CommittedMetadata {
      *
      * @param committedVersion what the leader had committed when it computed the entry
      * @param acceptedLossVersion if above the history's, the entry accepts that loss and raises the version above it
+     * @param hasAdminChange whether an admin request took effect in this entry, even without a record. Null counts as false
      */
-    record Origin(int branchId, long committedVersion, long acceptedLossVersion) {}
+    record Origin(
+            int branchId,
+            long committedVersion,
+            long acceptedLossVersion,
+            @Nullable Boolean hasAdminChange) {}
 
     /** @param history present from cluster version 3 */
     private record Snapshot(
@@ -58,6 +64,12 @@ public final class CommittedMetadata {
     private long provenCommittedVersion;
     private MetadataHistory history = MetadataHistory.EMPTY;
     private Position position = Position.NONE;
+    private LongConsumer adminChangeListener = _ -> {};
+
+    /** {@code listener} gets the term of each entry with an admin change, and 0 for a snapshot, which may have those of any term. */
+    public void setAdminChangeListener(LongConsumer listener) {
+        adminChangeListener = listener;
+    }
 
     public static byte[] encodeEntry(int clusterVersion, long term, long version, List<MetadataRecord> records) {
         return encodeEntry(clusterVersion, term, version, records, null);
@@ -118,6 +130,9 @@ public final class CommittedMetadata {
     }
 
     private void applyOrigin(long term, Origin origin) {
+        if (Boolean.TRUE.equals(origin.hasAdminChange())) {
+            adminChangeListener.accept(term);
+        }
         provenCommittedVersion = Math.max(provenCommittedVersion, origin.committedVersion());
         history = history.addEntry(term, new VersionStamp(version, origin.branchId()));
         if (origin.acceptedLossVersion() > history.acceptedLossVersion()) {
@@ -133,6 +148,7 @@ public final class CommittedMetadata {
         provenCommittedVersion = version;
         history = Objects.requireNonNullElse(snapshot.history(), MetadataHistory.EMPTY);
         position = snapshotPosition;
+        adminChangeListener.accept(0);
     }
 
     public byte[] createSnapshot() {

@@ -30,6 +30,7 @@ public final class MetadataWriter {
     private MetadataHistory history;
     private long recordCount;
     private boolean entryRequired;
+    private boolean hasAdminChange;
     private boolean closed;
 
     /** {@code branchId} must be the same for all writers of {@code term}. */
@@ -64,6 +65,11 @@ public final class MetadataWriter {
         }
     }
 
+    /** Tells the brokers that the current entry applies an admin request. */
+    public void markAdminChange() {
+        hasAdminChange = true;
+    }
+
     /** Adds an entry, by which a recovered log proves the current commits; see {@link LogSummary#conflictsWith}. */
     public void recordCommittedVersion() {
         if (state.getClusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS) {
@@ -89,12 +95,14 @@ public final class MetadataWriter {
         appendedVersion++;
         CommittedMetadata.Origin origin = null;
         if (state.getClusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS) {
-            origin = new CommittedMetadata.Origin(branchId, committed.getVersion(), acceptedLossVersion);
+            origin =
+                    new CommittedMetadata.Origin(branchId, committed.getVersion(), acceptedLossVersion, hasAdminChange);
             history = history.addEntry(term, new VersionStamp(appendedVersion, branchId));
         }
         byte[] entry = CommittedMetadata.encodeEntry(state.getClusterVersion(), term, appendedVersion, batch, origin);
         batch = new ArrayList<>();
         entryRequired = false;
+        hasAdminChange = false;
         if (state.getClusterVersion() == 1) {
             log.appendVersion1(term, entry);
         } else {

@@ -26,12 +26,14 @@ public sealed interface ClientMessage {
      *
      * @param connectionId equal for the requests of one client connection, which the broker forwards in order
      * @param sendTimeMs a lower bound of the controller's monotonic time at the send, or null before the first {@link ControllerMessage.Pong}
+     * @param laterChangeTerm a term in or before which an admin change followed the client's possible timeout, or null
      */
     record RequestAge(
             int minMs,
             int maxMs,
             long connectionId,
-            @Nullable Long sendTimeMs) {}
+            @Nullable Long sendTimeMs,
+            @Nullable Long laterChangeTerm) {}
 
     /** Asks for all committed metadata after {@code version}, now and in the future. */
     @WireTag(2)

@@ -39,6 +39,7 @@ final class RecordDeletion implements LeaderCall.Action {
         long closeDelayNanos = Math.min(origin.getCloseDeadlineNanos() - nowNanos, timeoutNanos / 2 - ageNanos);
         if (!origin.isConnected().getAsBoolean()
                 || ageNanos > timeoutNanos
+                || leader.getOpenTimeNanos() > origin.getConcurrencyEndNanos()
                 || (deletesAll && startOffset == Partition.UNKNOWN_OFFSET)) {
             // The client may have written further records since, or recreated the topic.
             call.completeWithError(Errors.REQUEST_TIMED_OUT);

@@ -43,6 +43,7 @@ final class Replica implements Partition, PartitionLog.Listener {
     private final AppendAdmission admission;
     private final RangeFetcher rangeFetcher;
     private final PeerReadCache peerReads;
+    private final long openTimeNanos;
 
     private @Nullable Leader leader;
     private @Nullable Follower follower;
@@ -59,6 +60,7 @@ final class Replica implements Partition, PartitionLog.Listener {
             BatchForwarder forwarder) {
         this.state = state;
         this.log = state.getLog();
+        this.openTimeNanos = state.getShard().getLoop().getClock().getMonotonicNanos();
         this.proposals = proposals;
         this.receivers = receivers;
         this.senders = senders;
@@ -338,6 +340,11 @@ final class Replica implements Partition, PartitionLog.Listener {
     public void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
         appendTimes.recordAppend(this, state.getShard().getLoop().getClock().getMonotonicNanos());
         admission.submitBatch(source, index, length, timeoutMs, callback);
+    }
+
+    @Override
+    public long getOpenTimeNanos() {
+        return openTimeNanos;
     }
 
     @Override

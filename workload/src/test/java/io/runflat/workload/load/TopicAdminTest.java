@@ -21,16 +21,18 @@ class TopicAdminTest {
     private final List<String> requestedNames = new ArrayList<>();
 
     @Test
-    void probeAcceptsOnlyTheTopicOfItsOwnEarlierAttempt() {
+    void probeAcceptsTheTopicOfItsOwnEarlierAttempt() {
         TopicAdmin admin = createFailingAdmin(
+                new TopicExistsException("exists"),
                 new TimeoutException("no response"),
                 new TopicExistsException("exists"),
                 new PolicyViolationException("refused"));
 
         admin.createProbeTopic();
+        admin.createProbeTopic();
 
         assertThatThrownBy(admin::createProbeTopic).hasCauseInstanceOf(PolicyViolationException.class);
-        assertThat(requestedNames).containsExactly("load-probe-1", "load-probe-1", "load-probe-2");
+        assertThat(requestedNames).containsExactly("load-probe-1", "load-probe-2", "load-probe-2", "load-probe-3");
     }
 
     /** Each CreateTopics request fails with the next of {@code errors}. */

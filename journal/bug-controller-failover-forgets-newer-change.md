@@ -1,0 +1,13 @@
+# After a controller election, a timed-out admin request overwrote a later change
+
+**Found by** a tester (a model). librdkafka's `retention.ms=1000` timed out behind 400 pipelined alterations. Another client set -1, and the active controller restarted. The old request then deleted all 100 records.
+
+**Cause.** `ResourceVersions` has the start times of its own term only.
+
+**Fix.** An entry states whether it applies an admin request. A broker records when it applied such entries, and sends the term of one that followed a request's possible timeout. A controller of a later term refuses the request.
+
+**Rejected.** Refusing every request that predates the term would fail all that wait for an election. Standby controllers could keep the times, but a restarted one has only the time of its replay.
+
+**Cost.** Two bytes per entry. After an election, a request that is over 1 s older than any earlier admin change fails with the retriable `NOT_CONTROLLER`, even without a conflict. That includes the rest of a long pipeline. Below cluster version 3, the bug remains.
+
+**Test.** `DelayedAdminRequestTest.refusesRequestThatWasOvertakenBeforeAnElection` fails without the fix.
