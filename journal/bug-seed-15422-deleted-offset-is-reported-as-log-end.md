@@ -1,6 +1,6 @@
 # A Fetch reported a deleted offset as the end of the log
 
-**Found by** simulator seed 15422: a consumer at offset 9 got high watermark 9 after offset 14 was committed.
+**Found by** simulator seed 15422: a consumer at offset 9 got high watermark 9 after offset 14 was committed. Seed 39546 is the same.
 
 **Cause.** A Fetch at the end waited for the confirmation of the leadership. Meanwhile more records committed, and a deletion raised the log start above the fetch offset.
 `ResultVerifier` then withdrew a result's records, but kept the unconfirmed high watermark of a result without any. `kcat -e` would have stopped early.

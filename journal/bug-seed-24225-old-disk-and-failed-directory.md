@@ -1,6 +1,6 @@
 # An old disk and a failed directory together lost records
 
-**Found by** simulator seed 24225 on `4695e8ad`; seed 36003 is the same. Not fixed: it needs two faulty disks of one partition.
+**Found by** simulator seed 24225 on `4695e8ad`; seeds 36003, 41836 and 48094 are the same. Not fixed: it needs two faulty disks of one partition.
 
 **Symptom.** Brokers 1 and 2 held 169 records, and broker 3 none. After a power loss, broker 1 started from a copy of its disk that was not below its witness. At that moment
 broker 2 reported its directory as failed after an I/O error. The recovery election chose broker 3.
@@ -10,4 +10,4 @@ broker 2 reported its directory as failed after an I/O error. The recovery elect
 **Why it stays.** The controller gets the same kind of answers when a power loss destroys one disk and the other two are intact, and must elect a leader then (D4). The
 durability conditions of `docs/guarantees.md` now name the failed directory, as `docs/controller.md` did.
 
-The simulator is unchanged. Excluding the combination would also remove the many runs in which it is harmless.
+**Test.** `RecoveryElectionTest.electsTheOnlyCopyAfterItsDirectoryRecovers` is expected to fail. The simulator is unchanged. Excluding the combination would also remove the many runs in which it is harmless.

@@ -19,6 +19,7 @@ import io.runflat.storage.OffsetRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoveryElectionTest {
     /** Long enough to show that no timeout ends a recovery election. */
@@ -93,6 +94,24 @@ class RecoveryElectionTest {
 
         cluster.getBroker(3).directory.health = DirectoryHealth.FAILED;
         cluster.waitUntil(() -> getPartition().leader() == 2, 1_000);
+    }
+
+    /** Brokers 1 and 2 stored offset 6. Broker 1 has lost it unnoticed, and the directory of broker 2 recovers. */
+    @Test
+    @ExpectedToFail(value = "seed-24225-old-disk-and-failed-directory", withExceptions = AssertionError.class)
+    void electsTheOnlyCopyAfterItsDirectoryRecovers() {
+        supersedeThirdBroker();
+        restartAllBrokers();
+        cluster.getBroker(2).directory.health = DirectoryHealth.FAILED;
+        cluster.reportPosition(partitionId, 1, 0, 6);
+        cluster.reportPosition(partitionId, 3, 0, 2);
+        cluster.scheduler.runForMs(1_000);
+
+        cluster.getBroker(2).directory.health = DirectoryHealth.HEALTHY;
+        cluster.restartBroker(2);
+        cluster.reportPosition(partitionId, 2, 0, 7);
+
+        assertThat(getPartition().leader()).isEqualTo(2);
     }
 
     @Test
