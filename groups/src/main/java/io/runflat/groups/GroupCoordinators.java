@@ -24,7 +24,9 @@ import io.runflat.groups.model.ListingRequest;
 import io.runflat.groups.model.MemberIdentity;
 import io.runflat.groups.model.SyncRequest;
 import io.runflat.groups.model.SyncResult;
+import io.runflat.metadata.TopicCreation;
 import io.runflat.metadata.TopicDefaults;
+import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
 import io.runflat.transport.Transport;
@@ -162,7 +164,7 @@ public final class GroupCoordinators {
 
     /**
      * Like {@link #fetchOffsets}, but replaces each requested position in a deleted topic with the log start of its successor. It fails
-     * retriably if a partition's leader does not answer, because a consumer can skip records from any other offset.
+     * retriably if a partition's leader returns no committed log start, because a consumer can skip records from any other offset.
      */
     public void fetchValidatedOffsets(
             String groupId, Predicate<PartitionId> isRequested, Consumer<GroupOffsets> callback) {
@@ -178,11 +180,21 @@ public final class GroupCoordinators {
                                     || shards.getImage().findPartition(id) == null);
                     callback.accept(
                             isComplete
-                                    ? offsets.replaceOffsets(startOffsets)
+                                    ? offsets.replaceOffsets(startOffsets, this::findFirstLeaderEpoch)
                                     : GroupOffsets.createFailure(GroupError.COORDINATOR_LOAD_IN_PROGRESS));
                 });
             }
         });
+    }
+
+    /**
+     * Returns -1 for a deleted topic. A member that reads no record commits this epoch, which identifies the topic after another
+     * recreation. Its validation detects no truncation, because OffsetForLeaderEpoch returns no offset below the log start.
+     */
+    private int findFirstLeaderEpoch(PartitionId partitionId) {
+        TopicInfo topic = shards.getImage().topics().get(partitionId.topicId());
+        TopicCreation creation = topic == null ? null : topic.creation();
+        return creation == null ? -1 : creation.leaderEpoch();
     }
 
     public void deleteOffsets(

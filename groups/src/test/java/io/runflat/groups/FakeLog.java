@@ -21,6 +21,7 @@ final class FakeLog {
 
     final List<FakeReplica> replicas = new ArrayList<>();
     long startOffset;
+    long maxCommittedStartOffset = Long.MAX_VALUE;
     long highWatermark;
     boolean markerCommitted = true;
 

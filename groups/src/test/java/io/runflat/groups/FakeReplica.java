@@ -79,6 +79,11 @@ final class FakeReplica extends InMemoryPartition {
     }
 
     @Override
+    public long getCommittedLogStartOffset() {
+        return Math.min(getLogStartOffset(), log.maxCommittedStartOffset);
+    }
+
+    @Override
     public void advanceLogStartOffset(long offset, int timeoutMs, Consumer<PartitionError> callback) {
         assertThat(offset).isLessThanOrEqualTo(highWatermark);
         callback.accept(log.trimLog(brokerId, offset));

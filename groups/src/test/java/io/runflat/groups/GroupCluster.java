@@ -217,6 +217,11 @@ public final class GroupCluster {
                 new FakeReplica(leaderId, topicLog, shard.getLoop()));
     }
 
+    /** Overrides the committed log start of the replica from {@link #createLeaderReplica}. */
+    public void setCommittedLogStartOffset(String topicName, long offset) {
+        Objects.requireNonNull(topicLogs.get(topicName)).maxCommittedStartOffset = offset;
+    }
+
     /** Raises the leader epoch of every partition, since they share the state of the offsets partition. */
     public void raiseLeaderEpochTo(int leaderEpoch) {
         while (log.getInfo().leaderEpoch() < leaderEpoch) {

@@ -49,7 +49,7 @@ public final class LogStartLookup {
         });
     }
 
-    /** The result omits each partition that has no leader, or whose leader does not answer. */
+    /** The result omits each partition that has no leader, whose leader does not answer, or whose log start is uncommitted. */
     public void findStartOffsets(List<PartitionId> partitionIds, Consumer<Map<PartitionId, Long>> callback) {
         loop.execute(() -> queryLeaders(partitionIds, callback));
     }
@@ -93,8 +93,13 @@ public final class LogStartLookup {
             for (PartitionId partitionId : ids) {
                 Partition partition = shard.findPartition(partitionId);
                 if (partition != null && partition.checkLeader(Partition.ANY_EPOCH) == PartitionError.NONE) {
-                    // The committed log start would be out of range as soon as a pending deletion commits.
-                    startOffsets.put(partitionId, partition.getLogStartOffset());
+                    long startOffset = partition.getCommittedLogStartOffset();
+                    if (startOffset == partition.getLogStartOffset()) {
+                        startOffsets.put(partitionId, startOffset);
+                    } else {
+                        // An election can undo the pending deletion, and its commit puts startOffset out of range.
+                        partition.recordLogStartWait();
+                    }
                 }
             }
             loop.execute(() -> collector.addResult(startOffsets));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /**
  * All committed offsets of a group. They may include those of deleted topics.
@@ -22,15 +23,18 @@ public record GroupOffsets(
         return new GroupOffsets(error, 0, List.of(), Collections::emptySortedMap);
     }
 
-    /** Returns a copy with the offsets in {@code replacements}, which keep their metadata and have no leader epoch. */
-    public GroupOffsets replaceOffsets(Map<PartitionId, Long> replacements) {
+    /** Returns a copy with the offsets in {@code replacements}, which keep their metadata. */
+    public GroupOffsets replaceOffsets(
+            Map<PartitionId, Long> replacements, ToIntFunction<PartitionId> leaderEpochLookup) {
         List<PartitionId> remaining = predecessorPartitions.stream()
                 .filter(id -> !replacements.containsKey(id))
                 .toList();
         return new GroupOffsets(error, offsetCount, remaining, () -> {
             SortedMap<PartitionId, CommittedOffset> result = offsets();
             replacements.forEach((id, offset) -> result.computeIfPresent(
-                    id, (_, committed) -> new CommittedOffset(offset, -1, committed.metadata())));
+                    id,
+                    (_, committed) ->
+                            new CommittedOffset(offset, leaderEpochLookup.applyAsInt(id), committed.metadata())));
             return result;
         });
     }

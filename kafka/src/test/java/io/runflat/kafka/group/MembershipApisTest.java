@@ -50,6 +50,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A parameter is a JoinGroup version. The other APIs use the same version or their highest, so all are covered. */
 class MembershipApisTest {
@@ -172,8 +173,8 @@ class MembershipApisTest {
     /** The member commits offset 42, and the new topic's leader epochs start at 8. */
     @ParameterizedTest
     @CsvSource({
-        "JAVA, 7, true, 0:-1",
-        "LIBRDKAFKA, 0, true, 0:-1",
+        "JAVA, 7, true, 0:8",
+        "LIBRDKAFKA, 0, true, 0:8",
         "JAVA, 8, true, 42:8",
         "JAVA, -1, true, 42:-1",
         "JAVA, 0, false, 42:0",
@@ -195,7 +196,7 @@ class MembershipApisTest {
         commitAfterCreation(ClientSoftware.LIBRDKAFKA, 7, /* hasPredecessor= */ true);
         cluster.createLeaderReplica("orders", leaderId, 10);
 
-        assertThat(fetchPosition(ClientSoftware.LIBRDKAFKA)).isEqualTo("10:-1");
+        assertThat(fetchPosition(ClientSoftware.LIBRDKAFKA)).isEqualTo("10:8");
     }
 
     @ParameterizedTest
@@ -205,6 +206,27 @@ class MembershipApisTest {
         client.software = software;
 
         assertThat(fetchErrorCode(0)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+    }
+
+    /** A committed log start of -1 is unknown, as on a leader whose marker is uncommitted. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 0", "1, -1"})
+    void fetchOfAPositionInADeletedTopicFailsRetriablyUntilTheLogStartCommits(int leaderId, long committedStartOffset) {
+        commitAfterCreation(ClientSoftware.JAVA, 7, /* hasPredecessor= */ true);
+        cluster.createLeaderReplica("orders", leaderId, 10);
+        cluster.setCommittedLogStartOffset("orders", committedStartOffset);
+        assertThat(fetchErrorCode(0)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+
+        cluster.setCommittedLogStartOffset("orders", 10);
+        assertThat(fetchPosition(ClientSoftware.JAVA)).isEqualTo("10:8");
+    }
+
+    @Test
+    @ExpectedToFail(value = "offset-fetch-stalls-healthy-partitions", withExceptions = AssertionError.class)
+    void unreachableLeaderDoesNotFailAFetchThatIncludesAnotherPartition() {
+        commitWithUnreachableLeader();
+
+        assertThat(fetchErrorCode(0, 1)).isEqualTo(Errors.NONE.code());
     }
 
     @Test
@@ -228,10 +250,10 @@ class MembershipApisTest {
         assertThat(fetchErrorCode(0)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
     }
 
-    private short fetchErrorCode(int partitionIndex) {
+    private short fetchErrorCode(Integer... partitionIndexes) {
         var topic = new OffsetFetchRequestData.OffsetFetchRequestTopic()
                 .setName("orders")
-                .setPartitionIndexes(List.of(partitionIndex));
+                .setPartitionIndexes(List.of(partitionIndexes));
         var request = new OffsetFetchRequestData()
                 .setGroupId(GROUP_ID)
                 .setTopics(List.of(topic))
@@ -248,7 +270,7 @@ class MembershipApisTest {
         for (ClientSoftware reader : ClientSoftware.values()) {
             assertThat(fetchPosition(reader, namesTopics, requireStable))
                     .as(reader.name())
-                    .isEqualTo("10:-1");
+                    .isEqualTo("10:8");
         }
     }
 
