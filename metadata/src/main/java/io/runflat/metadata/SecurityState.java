@@ -73,6 +73,22 @@ public final class SecurityState {
         return records;
     }
 
+    /**
+     * Returns the records that restore what a snapshot of 0.2.0 omits: the deleted users, and the revision and creation version of a
+     * credential. They must be in one log entry, because a credential that was created again follows its deletion.
+     */
+    public List<MetadataRecord> createUpgradeRecords() {
+        return createRecords().stream()
+                .filter(record -> record instanceof MetadataRecord.Credential change && isUpgradeRecord(change))
+                .toList();
+    }
+
+    private boolean isUpgradeRecord(MetadataRecord.Credential change) {
+        ScramCredential credential = change.credential();
+        return deletedUsers.contains(change.key().user())
+                || (credential != null && (credential.revision() != null || credential.creationVersion() != null));
+    }
+
     public SecurityImage createImage() {
         lastImage = new SecurityImage(
                 aclsChanged ? new AclSet(acls) : lastImage.acls(),

@@ -108,6 +108,7 @@ public final class ClusterVersionControl {
             CodeProbes.recordHit("controller.cluster_version_raised");
             LOG.info("Raising the cluster version from {} to {}", state.getClusterVersion(), ClusterVersion.LATEST);
             writer.writeRecord(new MetadataRecord.ClusterVersionChange(ClusterVersion.LATEST));
+            state.getSecurity().createUpgradeRecords().forEach(writer::writeRecord);
         }
     }
 

@@ -1,0 +1,83 @@
+package io.runflat.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.controller.log.CommittedMetadata;
+import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.controller.partition.SubstituteConfig;
+import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.MetadataRecord;
+import io.runflat.metadata.security.ScramCredential;
+import io.runflat.metadata.security.ScramMechanism;
+import io.runflat.metadata.security.SecurityImage;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Two controllers start with different states at one metadata version, as if one had loaded a snapshot of 0.2.0. */
+class CredentialUpgradeTest {
+    private static final ScramCredential.Key KEY = new ScramCredential.Key("admin", ScramMechanism.SHA_256);
+    private static final MetadataRecord DELETION = new MetadataRecord.Credential(KEY, null);
+
+    @Test
+    void versionChangeRestoresADeletedUserOnAStandby() {
+        SecurityImage image = assertAgreementAfterUpgrade(List.of(DELETION), List.of());
+
+        assertThat(image.deletedUsers()).containsExactly("admin");
+    }
+
+    @Test
+    void versionChangeKeepsARecreatedCredentialAndRestoresItsRevisionOnAStandby() {
+        ScramCredential unversioned = new ScramCredential(4096, new byte[] {1}, new byte[32], new byte[32]);
+        ScramCredential versioned = unversioned.withRevisionAfter(unversioned).withCreationVersion(1L);
+
+        SecurityImage image = assertAgreementAfterUpgrade(
+                List.of(DELETION, new MetadataRecord.Credential(KEY, versioned)),
+                List.of(new MetadataRecord.Credential(KEY, unversioned)));
+
+        assertThat(image.credentials().get(KEY)).usingRecursiveComparison().isEqualTo(versioned);
+    }
+
+    @Test
+    @ExpectedToFail(value = "old-snapshot-restores-bootstrap-password", withExceptions = AssertionError.class)
+    void versionChangeRestoresADeletedUserThatOnlyAStandbyHas() {
+        SecurityImage image = assertAgreementAfterUpgrade(List.of(), List.of(DELETION));
+
+        assertThat(image.deletedUsers()).containsExactly("admin");
+    }
+
+    /** Returns the image on which the active controller, the standby and the broker agree. */
+    private static SecurityImage assertAgreementAfterUpgrade(
+            List<MetadataRecord> activeRecords, List<MetadataRecord> standbyRecords) {
+        TestCluster cluster = new TestCluster(1, new SubstituteConfig(true, 0, 60_000), _ -> null, created -> {
+            created.log.committed.add(new TestLog.Entry(0, encodeFirstEntry(activeRecords)));
+            created.oldEndpoints.add(TestCluster.VOTERS.get(TestCluster.SECOND_CONTROLLER));
+        });
+        cluster.oldEndpoints.clear();
+        cluster.waitUntil(
+                () -> cluster.getBroker(1).lifecycle.getImage().clusterVersion() == ClusterVersion.LATEST, 7_000);
+
+        CommittedMetadata standby = new CommittedMetadata();
+        for (int index = 0; index < cluster.log.committed.size(); index++) {
+            TestLog.Entry entry = cluster.log.committed.get(index);
+            standby.applyEntry(
+                    new Position(entry.term(), index + 1),
+                    index == 0 ? encodeFirstEntry(standbyRecords) : entry.bytes());
+        }
+        SecurityImage expected = cluster.getImage().security();
+        for (SecurityImage actual : List.of(
+                standby.createImage().security(),
+                cluster.getBroker(1).lifecycle.getImage().security())) {
+            assertThat(actual.deletedUsers()).isEqualTo(expected.deletedUsers());
+            assertThat(actual.credentials()).usingRecursiveComparison().isEqualTo(expected.credentials());
+        }
+        return expected;
+    }
+
+    private static byte[] encodeFirstEntry(List<MetadataRecord> credentialRecords) {
+        List<MetadataRecord> records = new ArrayList<>(credentialRecords);
+        records.addFirst(new MetadataRecord.Formation(7, TestCluster.CLUSTER_ID));
+        return CommittedMetadata.encodeEntry(ClusterVersion.INITIAL, 0, 1, records);
+    }
+}
