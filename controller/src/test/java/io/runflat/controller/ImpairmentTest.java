@@ -6,6 +6,7 @@ import static io.runflat.metadata.Impairment.UNREACHABLE_PEERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.Endpoint;
 import io.runflat.common.PartitionId;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
@@ -383,6 +384,60 @@ class ImpairmentTest {
         cluster.waitUntil(() -> !getImpairments().isEmpty(), 2_000);
         assertImpairmentsStay(20_000);
         assertThat(getImpairments()).isEqualTo(Map.of(2, UNREACHABLE_PEERS));
+    }
+
+    @Test
+    void reconnectedBrokerIsRestoredEarlyForTheNextDemotion() {
+        startCluster(3);
+        for (int faultCount = 0; faultCount < 5; faultCount++) {
+            cluster.waitUntil(() -> getImpairments().isEmpty(), 60_000);
+            blockLinks(3, 1, 2);
+            cluster.waitUntil(() -> getImpairments().containsKey(3), DETECTION_MS);
+            cluster.network.unblockAllLinks();
+        }
+        assertImpairmentsStay(10_000);
+
+        blockLinks(1, 2, 3);
+        cluster.waitUntil(() -> getImpairments().equals(Map.of(1, UNREACHABLE_PEERS)), 2_500);
+        assertImpairmentsStay(20_000);
+    }
+
+    @Test
+    void brokerWithLostPeersIsNotRestoredEarly() {
+        splitSixBrokers();
+        assertThat(getImpairments()).containsOnlyKeys(5, 6);
+        assertImpairmentsStay(30_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "leader-choice-ignores-links", withExceptions = AssertionError.class)
+    void leadershipMovesToTheConnectedReplicasInASplitIntoHalves() {
+        splitSixBrokers();
+        assertThat(cluster.getPartition(partitionId).leader()).isIn(2, 3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "leader-choice-ignores-links", withExceptions = AssertionError.class)
+    void degradedBrokerLeadsIfOnlyItReachesBothHealthyDisks() {
+        startCluster(3);
+        blockLinks(1, 3);
+        cluster.scheduler.runForMs(DETECTION_MS);
+        cluster.getBroker(2).directory.health = DirectoryHealth.DEGRADED;
+        cluster.scheduler.runForMs(20_000);
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
+    }
+
+    private void splitSixBrokers() {
+        startCluster(6);
+        partitionId = cluster.createPartition("split", 4, 2, 3);
+        IntStream.rangeClosed(1, 3).forEach(brokerId -> blockLinks(brokerId, 4, 5, 6));
+        cluster.scheduler.runForMs(10_000);
+    }
+
+    private void blockLinks(int brokerId, int... peerIds) {
+        for (int peerId : peerIds) {
+            cluster.network.blockLink(getEndpoint(brokerId), getEndpoint(peerId));
+        }
     }
 
     @Test

@@ -103,6 +103,85 @@ class IsrProposalTest {
     }
 
     @Test
+    void demotedFollowerReplacesALaggingMemberThatIsNotDemoted() {
+        demoteFollower();
+        cluster.isolate(2);
+        assertAppendCommitsAfterReplacement();
+    }
+
+    @Test
+    void demotedFollowerReplacesAMemberWithAStalledDisk() {
+        demoteFollower();
+        degradeMemberDisk();
+        assertAppendCommitsAfterReplacement();
+        assertNoAdmissionIsProposed(5_000);
+    }
+
+    @Test
+    void demotedFollowerWithoutMoreDurableRecordsReplacesNoMember() {
+        demoteFollower();
+        cluster.isolate(2);
+        follower.setDiskStalled(true);
+        leader.append(8);
+        assertNoAdmissionIsProposed(900);
+    }
+
+    @Test
+    void replacedDegradedMemberIsReadmittedOnlyIfItsReplacementLags() {
+        demoteFollower();
+        degradeMemberDisk();
+        assertAppendCommitsAfterReplacement();
+        TestBroker member = cluster.getBroker(2);
+        cluster.waitUntil(() -> member.directory.getHealth() == DirectoryHealth.DEGRADED);
+        member.setDiskStalled(false);
+        cluster.commitValues(9);
+        assertNoAdmissionIsProposed(500);
+
+        cluster.commitIsr(1, 3);
+        cluster.isolate(3);
+        leader.append(10);
+        cluster.waitUntil(() ->
+                cluster.proposals.stream().anyMatch(proposal -> proposal.isr().contains(2)));
+        assertThat(member.directory.getHealth()).isEqualTo(DirectoryHealth.DEGRADED);
+    }
+
+    @Test
+    void fullLeaderAdmitsADegradedFollower() {
+        follower.reportedHealth = DirectoryHealth.DEGRADED;
+        leader.reportedHealth = DirectoryHealth.FULL;
+        cluster.commitIsr(1, 2);
+        cluster.waitUntil(() -> !cluster.proposals.isEmpty());
+        assertThat(cluster.proposals.getFirst().isr()).containsExactly(1, 2, 3);
+    }
+
+    private void demoteFollower() {
+        follower.impairment = Impairment.UNREACHABLE_PEERS;
+        cluster.commitIsr(1, 2);
+        cluster.commitValues(7);
+        assertNoAdmissionIsProposed(2_000);
+    }
+
+    private void degradeMemberDisk() {
+        cluster.getBroker(2).reportedHealth = DirectoryHealth.DEGRADED;
+        cluster.getBroker(2).setDiskStalled(true);
+        cluster.publishImage();
+    }
+
+    private void assertAppendCommitsAfterReplacement() {
+        AppendResult result = leader.append(8);
+        assertThat(cluster.waitForProposal().isr()).containsExactly(1, 3);
+        assertThat(result.isDone()).isFalse();
+        cluster.commitIsr(1, 3);
+        assertThat(cluster.waitForResult(result).error).isEqualTo(PartitionError.NONE);
+        cluster.proposals.clear();
+    }
+
+    private void assertNoAdmissionIsProposed(long durationMs) {
+        cluster.scheduler.runForMs(durationMs);
+        assertThat(cluster.proposals).allMatch(proposal -> proposal.admissions().isEmpty());
+    }
+
+    @Test
     void admitsNoFollowerBeforeTheMarkerIsDurableOnIt() {
         follower.setDiskStalled(true);
         cluster.electLeader(2, List.of(1, 2));

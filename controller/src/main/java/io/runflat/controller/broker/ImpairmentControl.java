@@ -74,9 +74,7 @@ final class ImpairmentControl {
         loadDelay.advanceTime(elapsedMs);
         transferDelay.advanceTime(elapsedMs, health);
         elapsedMs = 0;
-        if (countImpaired(true) < Math.ceilDiv(brokers.size(), BROKERS_PER_UNREACHABLE_BROKER)) {
-            demoteUnreachableBroker(brokers, connectivity);
-        }
+        demoteUnreachableBroker(brokers, connectivity);
         if (remainingStarvationMs == 0) {
             demoteSlowBroker(brokers, health);
         }
@@ -115,7 +113,9 @@ final class ImpairmentControl {
                 .filter(broker -> getHistory(broker).getLostPeersMs() >= UNREACHABLE_CONFIRMATION_MS)
                 .ifPresent(broker -> {
                     SortedSet<Integer> lostPeers = findLostPeers(broker, connectivity);
-                    if (countLostPeers(broker, connectivity) > 0) {
+                    if (countLostPeers(broker, connectivity) > 0
+                            && (countImpaired(true) < Math.ceilDiv(brokers.size(), BROKERS_PER_UNREACHABLE_BROKER)
+                                    || restoreBrokerEarly(true))) {
                         CodeProbes.recordHit("controller.unreachable_broker_demoted");
                         demoteBroker(
                                 broker.id(),
@@ -138,7 +138,7 @@ final class ImpairmentControl {
                 .filter(outlier -> outlier.isConclusive() && health.isDemotionUseful(outlier))
                 .max(Comparator.comparingInt(Outlier::delayMs))
                 .filter(_ -> countImpaired(false) < Math.ceilDiv(brokers.size(), BROKERS_PER_SLOW_BROKER)
-                        || restoreSlowBrokerEarly())
+                        || restoreBrokerEarly(false))
                 .ifPresent(outlier -> {
                     CodeProbes.recordHit("controller.slow_broker_demoted");
                     loadDelay.recordDemotion(outlier, health);
@@ -148,15 +148,15 @@ final class ImpairmentControl {
     }
 
     /**
-     * Returns whether a slow broker has been healthy for long enough to be restored, so that one that is slow now can
-     * be demoted.
+     * Restores a broker that has been healthy for long enough, so that one with a current fault of the same kind can be
+     * demoted. Returns whether there was one.
      */
-    private boolean restoreSlowBrokerEarly() {
+    private boolean restoreBrokerEarly(boolean unreachable) {
         for (BrokerInfo broker : state.getBrokers()) {
             if (!broker.fenced()
                     && broker.impairment() != null
-                    && !isUnreachable(broker.id())
-                    && getHistory(broker).mayRecoverEarly()) {
+                    && isUnreachable(broker.id()) == unreachable
+                    && getHistory(broker).mayRecoverEarly(unreachable)) {
                 restoreBroker(broker);
                 return true;
             }

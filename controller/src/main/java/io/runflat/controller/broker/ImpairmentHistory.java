@@ -41,8 +41,9 @@ final class ImpairmentHistory {
         return healthyMs >= backoff.scalePeriodMs(periodMs);
     }
 
-    boolean mayRecoverEarly() {
-        return healthyMs >= backoff.scalePeriodMs(EARLY_HEALTHY_PERIOD_MS);
+    /** The backoff does not apply if {@code unreachable} is set, because writes fail until the next broker is demoted. */
+    boolean mayRecoverEarly(boolean unreachable) {
+        return healthyMs >= (unreachable ? EARLY_HEALTHY_PERIOD_MS : backoff.scalePeriodMs(EARLY_HEALTHY_PERIOD_MS));
     }
 
     /** {@code previous} is the broker's impairment until now. A change of the cause is no relapse. */

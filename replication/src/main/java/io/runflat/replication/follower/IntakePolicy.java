@@ -2,6 +2,7 @@ package io.runflat.replication.follower;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.Impairment;
@@ -38,7 +39,7 @@ final class IntakePolicy {
 
     /**
      * Outside the ISR, an unhealthy directory gets no writes, so that it frees its memory and recovers, unless the
-     * partition cannot take writes or commit its epoch marker without it.
+     * partition cannot take writes or commit its epoch marker without it, or needs it as a standby.
      */
     boolean shouldFollow() {
         if (inIsr) {
@@ -52,7 +53,19 @@ final class IntakePolicy {
         return health == DirectoryHealth.HEALTHY
                 || (health == DirectoryHealth.FULL && isBlockingCommit())
                 || (health == DirectoryHealth.DEGRADED
-                        && replica.getInfo().lacksWritableReplicas(replica.getShard()::findBroker));
+                        && (replica.getInfo().lacksWritableReplicas(replica.getShard()::findBroker)
+                                || isDegradedStandby()));
+    }
+
+    /** Returns whether the ISR depends on a member in a worse condition, which this replica must replace if that lags. */
+    private boolean isDegradedStandby() {
+        ShardContext shard = replica.getShard();
+        BrokerInfo broker = shard.findBroker(shard.getBrokerId());
+        DirectoryId directoryId = replica.getDirectory().getId();
+        return broker != null
+                && shard.getImage().clusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS
+                && broker.getDirectoryHealth(directoryId) == DirectoryHealth.DEGRADED
+                && replica.getInfo().canAdmit(broker, directoryId, shard::findBroker);
     }
 
     /**

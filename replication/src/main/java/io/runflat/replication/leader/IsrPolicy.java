@@ -1,11 +1,11 @@
 package io.runflat.replication.leader;
 
 import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryHealth;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
-import io.runflat.metadata.Impairment;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.Subscription;
@@ -97,13 +97,12 @@ final class IsrPolicy {
     }
 
     /**
-     * Brokers that are demoted for unreachable peers are in equal conditions, although only some of them reach this leader. An
-     * admission alone would let the controller remove the wrong one.
+     * Replaces a member that blocks commits, even by a follower in a worse condition. Conditions do not show which replica reaches
+     * this leader or still syncs, so after an admission alone the controller could remove the wrong one.
      */
     private void proposeReplacement() {
         for (ReplicaProgress member : replicaSet.getReplicas()) {
-            BrokerInfo broker = shouldRemove(member) ? shard.findBroker(member.brokerId) : null;
-            if (broker == null || broker.impairment() != Impairment.UNREACHABLE_PEERS) {
+            if (!member.inIsr || isSelf(member) || !(shouldRemove(member) || hasDegradedDirectory(member))) {
                 continue;
             }
             List<Integer> retainedIds = new ArrayList<>(replica.getInfo().isr());
@@ -113,6 +112,7 @@ final class IsrPolicy {
                 if (!follower.inIsr
                         && (occupant == null || occupant.brokerId == member.brokerId)
                         && hasCaughtUp(follower)
+                        && (member.streamLost || follower.hasMoreDurableProgress(member))
                         && isEligible(follower, retainedIds)) {
                     proposeCandidates(List.of(follower), _ -> member);
                     return;
@@ -242,7 +242,20 @@ final class IsrPolicy {
         return broker != null
                 && broker.epoch() == subscription.brokerEpoch()
                 && replica.getInfo().canAdmit(broker, subscription.directoryId(), retainedIds, shard::findBroker)
-                && (follower.lag.isReadmissionDue(shard.getTimeMs()) || hasMemberToRemove() || !hasEnoughReplicas());
+                && (isAdmissionDue(follower) || hasMemberToRemove() || !hasEnoughReplicas());
+    }
+
+    /** A degraded follower would displace the demoted member that has replaced it. */
+    private boolean isAdmissionDue(ReplicaProgress follower) {
+        return follower.lag.isReadmissionDue(shard.getTimeMs())
+                && (!hasDegradedDirectory(follower) || replica.getInfo().lacksWritableReplicas(shard::findBroker));
+    }
+
+    private boolean hasDegradedDirectory(ReplicaProgress follower) {
+        BrokerInfo broker = shard.findBroker(follower.brokerId);
+        return broker != null
+                && broker.getDirectoryHealth(replica.getInfo().getDirectoryId(follower.brokerId))
+                        == DirectoryHealth.DEGRADED;
     }
 
     private boolean hasMemberToRemove() {

@@ -63,6 +63,13 @@ final class ReplicaProgress {
         return inIsr && durableOffset >= offset && (reassignmentTarget || !targetsOnly);
     }
 
+    /** Compares {@link #durableOffset}, then {@link #durableStartOffset}. */
+    boolean hasMoreDurableProgress(ReplicaProgress other) {
+        return durableOffset != other.durableOffset
+                ? durableOffset > other.durableOffset
+                : durableStartOffset > other.durableStartOffset;
+    }
+
     /** Subscriptions arrive on different connections, so an older one can follow a newer one. */
     boolean isSupersededBy(Subscription candidate) {
         return subscription == null
