@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * of the first. Owned by the connection's loop.
  */
 final class SocketBacklog {
-    /** Exceeds Linux's default limits of both socket buffers together. It ends the backlog of a client that keeps its socket full. */
+    /** Exceeds Linux's default limits of both socket buffers together, so input is newer than the read that precedes it by this much. */
     static final int MAX_BYTES = 16 << 20;
 
     /** Half of Linux's initial receive window. Behind a larger backlog, more input may have waited in the client's send buffer. */
@@ -33,6 +33,9 @@ final class SocketBacklog {
     private boolean reading = true;
     private long readableSinceNanos;
 
+    /** Whether a suspension has ended since the first read. */
+    private boolean wasSuspended;
+
     /** For how long in total the broker has waited for input since the first read. */
     private long idleNanos;
 
@@ -46,6 +49,7 @@ final class SocketBacklog {
     void setReading(boolean isReading, Clock clock) {
         if (isReading && !reading) {
             readableSinceNanos = clock.getMonotonicNanos();
+            wasSuspended = true;
         }
         reading = isReading;
     }
@@ -64,7 +68,8 @@ final class SocketBacklog {
         }
         boolean followsFullBuffer = lastBufferFull && nowNanos - delayNanos - lastReadNanos <= MAX_READ_GAP_NANOS;
         boolean refillsWindow = !lastBufferFull && readByteCount >= MIN_WINDOW_BYTES && idleNanos <= MAX_IDLE_NANOS;
-        if (!active || !(followsFullBuffer || refillsWindow || continuesFrame) || readByteCount >= MAX_BYTES) {
+        boolean continuesBacklog = active && (followsFullBuffer || refillsWindow || continuesFrame);
+        if (!continuesBacklog || readByteCount >= MAX_BYTES) {
             idleNanos = 0;
             suspensionNanos = 0;
             boolean waitedInSuspension = readByteCount > 0
@@ -72,6 +77,11 @@ final class SocketBacklog {
                     && readableSinceNanos != lastReadNanos
                     && nowNanos - delayNanos - readableSinceNanos <= MAX_POLL_LATENCY_NANOS;
             long waitNanos = waitedInSuspension ? Math.max(delayNanos, nowNanos - lastReadNanos) : delayNanos;
+            if (continuesBacklog && wasSuspended) {
+                // The suspensions have refilled the socket.
+                waitNanos = Math.max(waitNanos, nowNanos - firstReadNanos);
+            }
+            wasSuspended = false;
             active = waitNanos > 0;
             startNanos = nowNanos - waitNanos;
             firstReadNanos = nowNanos;

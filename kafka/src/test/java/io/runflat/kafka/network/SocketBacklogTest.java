@@ -90,6 +90,21 @@ final class SocketBacklogTest {
         assertThat(backlog.getDelayNanos(process.getMonotonicNanos())).isEqualTo(expectedDelayMs * 1_000_000);
     }
 
+    /** The socket buffers hold the input of 5 s. */
+    @Test
+    void throttledBacklogKeepsABoundedAgeBeyondTheByteLimit() {
+        SimulationScheduler scheduler = new SimulationScheduler(1);
+        SimulatedProcess process = scheduler.createProcess("broker");
+        for (int second = 0; second < 100; second++) {
+            backlog.recordRead(process.getMonotonicNanos(), 0, 1 << 20, true, true);
+            assertThat(backlog.getDelayNanos(process.getMonotonicNanos()) / 1_000_000_000)
+                    .isBetween(Math.min(second, 5L), 32L);
+            backlog.setReading(false, process);
+            scheduler.runForMs(1_000);
+            backlog.setReading(true, process);
+        }
+    }
+
     @Test
     void receiveTimeIsNoSendTimeWithUnreadInputOrAfterTheWindowHasOpened() {
         backlog.recordRead(1_000, 900, 2_048, true, false);
