@@ -4,10 +4,12 @@
 
 **Cause.** `ResourceVersions` has the start times of its own term only.
 
-**Fix.** An entry states whether it applies an admin request. A broker records when it applied such entries, and sends the term of one that followed a request's possible timeout. A controller of a later term refuses the request.
+**Fix.** An entry names the connection of the admin request that it applies. A broker records when it applied such entries, and sends the term of one from another connection that followed a request's possible timeout. A controller of a later term refuses the request.
 
 **Rejected.** Refusing every request that predates the term would fail all that wait for an election. Standby controllers could keep the times, but a restarted one has only the time of its replay.
 
-**Cost.** Two bytes per entry. After an election, a request that is over 1 s older than any earlier admin change fails with the retriable `NOT_CONTROLLER`, even without a conflict. That includes the rest of a long pipeline. Below cluster version 3, the bug remains.
+**Failed attempt.** The first fix also counted the own connection. A tester saw an election fail 194 of 200 pipelined creations.
 
-**Test.** `DelayedAdminRequestTest.refusesRequestThatWasOvertakenBeforeAnElection` fails without the fix.
+**Cost.** Up to 11 bytes per entry. After an election, a request that is over 1 s older than an earlier term's change of another connection fails with the retriable `NOT_CONTROLLER`, even without a conflict. Below cluster version 3, the bug remains.
+
+**Test.** `DelayedAdminRequestTest.refusesRequestThatWasOvertakenBeforeAnElection` fails without the fix, and `electionFailsAPipelineOnlyAfterAChangeOfAnotherConnection` with the first one.

@@ -302,7 +302,7 @@ final class ActiveController {
                     if (writer.getWrittenVersion() > writer.getAppendedVersion()) {
                         access.recordChanges(writer.getWrittenVersion());
                         if (access.hasChanges()) {
-                            writer.markAdminChange();
+                            writer.markAdminChange(stamp.getConnectionId());
                         }
                     }
                     responses.sendAfterBrokersApply(

@@ -496,6 +496,35 @@ class DelayedAdminRequestTest {
         assertSucceeds(forwardRequest(createAlteration(1_000), createOrigin()));
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, NONE", "true, NOT_CONTROLLER"})
+    void electionFailsAPipelineOnlyAfterAChangeOfAnotherConnection(
+            boolean hasForeignChange, ControllerError expectedError) {
+        RequestOrigin origin = createOrigin();
+        cluster.scheduler.runForMs(1_500);
+        if (hasForeignChange) {
+            assertSucceeds(forwardThroughBroker(2, createAlteration(2_000)));
+        }
+        assertSucceeds(forwardRequest(createReassignment(4, 3, 2), origin));
+        assertSucceeds(forwardRequest(createReassignment(3, 4, 2), origin));
+        cluster.electController(TestCluster.FIRST_CONTROLLER + 1);
+        cluster.scheduler.runForMs(2_000);
+
+        assertThat(getError(forwardRequest(createAlteration(1_000), origin))).isEqualTo(expectedError);
+    }
+
+    @Test
+    @ExpectedToFail(value = "controller-failover-forgets-newer-change", withExceptions = AssertionError.class)
+    void acceptsOldRequestAfterANewerChangeOfAnotherResourceAndAnElection() {
+        RequestOrigin origin = createOrigin();
+        cluster.scheduler.runForMs(1_500);
+        assertSucceeds(forwardThroughBroker(2, createReassignment(4, 3, 2)));
+        cluster.electController(TestCluster.FIRST_CONTROLLER + 1);
+        cluster.scheduler.runForMs(2_000);
+
+        assertSucceeds(forwardRequest(createAlteration(1_000), origin));
+    }
+
     private <R> CompletableFuture<R> forwardThroughBroker(int brokerId, ControllerRequest<R> request) {
         TestBroker sender = cluster.getBroker(brokerId);
         long nowNanos = sender.process.getMonotonicNanos();

@@ -108,8 +108,8 @@ public final class BrokerLifecycle {
         this.peerMonitor = new PeerMonitor(identity.brokerId(), loop, transport, clusterClock, publisher);
         this.controllerProber = new ControllerProber(client.getLocator(), loop, transport);
         this.shutdown = new GracefulShutdown(identity.brokerId(), loop);
-        metadata.setAdminChangeListener(term ->
-                adminChangeTimes.recordChange(term, controlLoop.getClock().getMonotonicNanos()));
+        metadata.setAdminChangeListener((term, connectionId) -> adminChangeTimes.recordChange(
+                term, connectionId, controlLoop.getClock().getMonotonicNanos()));
     }
 
     /** Requests wait until {@link #start} has found the active controller. */
@@ -293,8 +293,8 @@ public final class BrokerLifecycle {
         }
 
         @Override
-        public @Nullable Long findTermOfAdminChangeAfter(long timeNanos) {
-            return adminChangeTimes.findTermOfChangeAfter(timeNanos);
+        public @Nullable Long findTermOfAdminChangeAfter(RequestOrigin origin) {
+            return adminChangeTimes.findTermOfChangeAfter(origin.acceptTimeNanos(), origin.getConcurrencyEndNanos());
         }
 
         private boolean isFenced() {

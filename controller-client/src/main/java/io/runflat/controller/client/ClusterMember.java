@@ -30,8 +30,8 @@ public interface ClusterMember {
         return false;
     }
 
-    /** Returns {@link ClientMessage.RequestAge#laterChangeTerm} for the monotonic {@code timeNanos}. */
-    default @Nullable Long findTermOfAdminChangeAfter(long timeNanos) {
+    /** Returns {@link ClientMessage.RequestAge#laterChangeTerm} for {@code origin}. */
+    default @Nullable Long findTermOfAdminChangeAfter(RequestOrigin origin) {
         return null;
     }
 

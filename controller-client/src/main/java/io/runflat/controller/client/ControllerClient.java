@@ -219,7 +219,7 @@ public final class ControllerClient implements ControllerChannel {
                 getAgeMs(arrival.earliestNanos()),
                 origin.acceptTimeNanos(),
                 clockOffsetMs == null ? null : loop.getClock().getMonotonicMs() + clockOffsetMs,
-                member.findTermOfAdminChangeAfter(origin.getConcurrencyEndNanos()));
+                member.findTermOfAdminChangeAfter(origin));
     }
 
     private int getAgeMs(long timeNanos) {

@@ -11,12 +11,15 @@ import io.runflat.metadata.MetadataState;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Defines the entries and snapshots of the metadata log, and replays them on controllers and brokers. Single-threaded. */
 public final class CommittedMetadata {
+    /** Stands for an unknown client connection, or for several. */
+    public static final long ANY_CONNECTION_ID = Long.MIN_VALUE;
+
     private static final MessageCodec<Header> HEADER_CODEC = MessageCodec.create(Header.class);
     private static final MessageCodec<Entry> ENTRY_CODEC = MessageCodec.create(Entry.class);
     private static final MessageCodec<Snapshot> SNAPSHOT_CODEC = MessageCodec.create(Snapshot.class);
@@ -44,13 +47,13 @@ public final class CommittedMetadata {
      *
      * @param committedVersion what the leader had committed when it computed the entry
      * @param acceptedLossVersion if above the history's, the entry accepts that loss and raises the version above it
-     * @param hasAdminChange whether an admin request took effect in this entry, even without a record. Null counts as false
+     * @param adminConnectionId the connection whose admin request took effect in this entry, even without a record, or null
      */
     record Origin(
             int branchId,
             long committedVersion,
             long acceptedLossVersion,
-            @Nullable Boolean hasAdminChange) {}
+            @Nullable Long adminConnectionId) {}
 
     /** @param history present from cluster version 3 */
     private record Snapshot(
@@ -64,10 +67,10 @@ public final class CommittedMetadata {
     private long provenCommittedVersion;
     private MetadataHistory history = MetadataHistory.EMPTY;
     private Position position = Position.NONE;
-    private LongConsumer adminChangeListener = _ -> {};
+    private BiConsumer<Long, Long> adminChangeListener = (_, _) -> {};
 
-    /** {@code listener} gets the term of each entry with an admin change, and 0 for a snapshot, which may have those of any term. */
-    public void setAdminChangeListener(LongConsumer listener) {
+    /** {@code listener} gets the term and connection ID of each admin change, and term 0 for a snapshot, which may have those of any term. */
+    public void setAdminChangeListener(BiConsumer<Long, Long> listener) {
         adminChangeListener = listener;
     }
 
@@ -130,8 +133,8 @@ public final class CommittedMetadata {
     }
 
     private void applyOrigin(long term, Origin origin) {
-        if (Boolean.TRUE.equals(origin.hasAdminChange())) {
-            adminChangeListener.accept(term);
+        if (origin.adminConnectionId() != null) {
+            adminChangeListener.accept(term, origin.adminConnectionId());
         }
         provenCommittedVersion = Math.max(provenCommittedVersion, origin.committedVersion());
         history = history.addEntry(term, new VersionStamp(version, origin.branchId()));
@@ -148,7 +151,7 @@ public final class CommittedMetadata {
         provenCommittedVersion = version;
         history = Objects.requireNonNullElse(snapshot.history(), MetadataHistory.EMPTY);
         position = snapshotPosition;
-        adminChangeListener.accept(0);
+        adminChangeListener.accept(0L, ANY_CONNECTION_ID);
     }
 
     public byte[] createSnapshot() {

@@ -7,6 +7,7 @@ import io.runflat.metadata.MetadataState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the records of one term into log entries.
@@ -30,7 +31,7 @@ public final class MetadataWriter {
     private MetadataHistory history;
     private long recordCount;
     private boolean entryRequired;
-    private boolean hasAdminChange;
+    private @Nullable Long adminConnectionId;
     private boolean closed;
 
     /** {@code branchId} must be the same for all writers of {@code term}. */
@@ -66,8 +67,11 @@ public final class MetadataWriter {
     }
 
     /** Tells the brokers that the current entry applies an admin request. */
-    public void markAdminChange() {
-        hasAdminChange = true;
+    public void markAdminChange(@Nullable Long connectionId) {
+        adminConnectionId =
+                connectionId != null && (adminConnectionId == null || adminConnectionId.equals(connectionId))
+                        ? connectionId
+                        : CommittedMetadata.ANY_CONNECTION_ID;
     }
 
     /** Adds an entry, by which a recovered log proves the current commits; see {@link LogSummary#conflictsWith}. */
@@ -95,14 +99,14 @@ public final class MetadataWriter {
         appendedVersion++;
         CommittedMetadata.Origin origin = null;
         if (state.getClusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS) {
-            origin =
-                    new CommittedMetadata.Origin(branchId, committed.getVersion(), acceptedLossVersion, hasAdminChange);
+            origin = new CommittedMetadata.Origin(
+                    branchId, committed.getVersion(), acceptedLossVersion, adminConnectionId);
             history = history.addEntry(term, new VersionStamp(appendedVersion, branchId));
         }
         byte[] entry = CommittedMetadata.encodeEntry(state.getClusterVersion(), term, appendedVersion, batch, origin);
         batch = new ArrayList<>();
         entryRequired = false;
-        hasAdminChange = false;
+        adminConnectionId = null;
         if (state.getClusterVersion() == 1) {
             log.appendVersion1(term, entry);
         } else {
