@@ -249,3 +249,8 @@ Testers (models) who did not write these changes read them, and did not run them
 
 `LogSearchTest.forcedElectionExcludesALogThatMissedADeletion` asserted [a loss of records](bug-forced-election-elects-prefix.md). `forcedElectionDuringADeletionDoesNotElectThePrefix`
 has the same answers, and expects the longer log.
+
+## Committed offsets in recovery answers
+
+The field was [removed with its rule](bug-election-restores-discarded-records.md), as were `LogSearchTest.committedRecordsWinOverAnUnacknowledgedRecordOfAHigherEpoch`, the columns for it in
+`highestLogWinsIfItsFurtherRecordsMayBeAcknowledged`, and its assertion in `RetainedLogTest`.

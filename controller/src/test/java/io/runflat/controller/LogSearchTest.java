@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The recovery elections after an accepted loss of metadata. The surviving metadata has one partition on brokers 1 and 2. */
@@ -418,39 +418,57 @@ class LogSearchTest {
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(3);
     }
 
+    /** A forced election has discarded the records of broker 3 from offset 100 on, and broker 1 has lost its disk. */
     @Test
-    void committedRecordsWinOverAnUnacknowledgedRecordOfAHigherEpoch() {
-        reportOffsets(1, new LogPosition(3, 101), 50, 100, COMMON_MARKER, DIVERGENT_MARKER);
-        assertThat(reportOffsets(2, new LogPosition(0, 300), 0, 299, COMMON_MARKER)
-                        .deletions())
-                .map(ReportPositionsRequest.Deletion::prefixEndOffset)
-                .containsExactly(100L);
-        reportOffsets(2, new LogPosition(0, 300), 50, 299, COMMON_MARKER);
+    void onlyCopyOfAcknowledgedRecordsWinsOverDiscardedOnes() {
+        reportMarkers(1, LogPosition.EMPTY, 0);
+        reportMarkers(2, new LogPosition(3, 110), 0, COMMON_MARKER, DIVERGENT_MARKER);
+        reportMarkers(3, new LogPosition(0, 300), 0, COMMON_MARKER);
         completeSearch(1, 2, 3, 4);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
     }
 
-    /** A log stores its committed offset only with its next entry. */
+    /** Both logs have followed the search's winner, so the further record of broker 3 is uncommitted. */
+    @Test
+    void forcedElectionChoosesTheHighestOfTheLogsThatFollowedTheSearchWinner() {
+        crashSearchWinner();
+        int searchEpoch = cluster.getPartition(partitionId).forcedElectionEpoch();
+        var position = new LogPosition(searchEpoch, 300);
+        cluster.restartBroker(2);
+        reportMarkers(2, position, 0, COMMON_MARKER);
+        forceElection();
+        position = new LogPosition(cluster.getPartition(partitionId).leaderEpoch(), 300);
+        cluster.crashBroker(2);
+        cluster.restartBroker(2);
+        reportMarkers(2, position, 50, COMMON_MARKER);
+        forceElection();
+        cluster.crashBroker(2);
+        reportMarkers(1, position, 50, COMMON_MARKER);
+        reportMarkers(3, new LogPosition(searchEpoch, 301), 0, COMMON_MARKER, new EpochMarker(searchEpoch, 300, 8));
+
+        forceElection();
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(1);
+    }
+
     @Test
     @ExpectedToFail(value = "log-search-elects-unacknowledged-record", withExceptions = AssertionError.class)
     void onlyAcknowledgedBatchWinsOverAnUnacknowledgedRecordOfAHigherEpoch() {
-        reportOffsets(1, new LogPosition(3, 101), 0, 100, COMMON_MARKER, DIVERGENT_MARKER);
-        reportOffsets(2, new LogPosition(0, 110), 0, 100, COMMON_MARKER);
-        reportOffsets(3, new LogPosition(0, 110), 0, 100, COMMON_MARKER);
+        reportMarkers(1, new LogPosition(3, 101), 0, COMMON_MARKER, DIVERGENT_MARKER);
+        reportMarkers(2, new LogPosition(0, 110), 0, COMMON_MARKER);
+        reportMarkers(3, new LogPosition(0, 110), 0, COMMON_MARKER);
         completeSearch(1, 2, 3, 4);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
     }
 
-    /** The columns are broker 1's committed offset, the end offset of its follower, and broker 2's committed offset. */
     @ParameterizedTest
-    @CsvSource({"101, 100, 299", "100, 101, 299", "100, 100, 100"})
-    void highestLogWinsIfItsFurtherRecordsMayBeAcknowledged(
-            long committedOffset, long followerEndOffset, long otherCommittedOffset) {
-        reportOffsets(1, new LogPosition(3, 102), 0, committedOffset, COMMON_MARKER, DIVERGENT_MARKER);
-        reportOffsets(3, new LogPosition(3, followerEndOffset), 0, 100, COMMON_MARKER, DIVERGENT_MARKER);
-        reportOffsets(2, new LogPosition(0, 300), 0, otherCommittedOffset, COMMON_MARKER);
+    @ValueSource(longs = {100, 101})
+    void highestLogWinsIfItsFurtherRecordsMayBeAcknowledged(long followerEndOffset) {
+        reportMarkers(1, new LogPosition(3, 102), 0, COMMON_MARKER, DIVERGENT_MARKER);
+        reportMarkers(3, new LogPosition(3, followerEndOffset), 0, COMMON_MARKER, DIVERGENT_MARKER);
+        reportMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER);
         completeSearch(1, 2, 3, 4);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(1);
@@ -486,11 +504,6 @@ class LogSearchTest {
 
     private ReportPositionsRequest.Response reportMarkers(
             int brokerId, LogPosition position, long logStartOffset, EpochMarker... markers) {
-        return reportOffsets(brokerId, position, logStartOffset, position.offset(), markers);
-    }
-
-    private ReportPositionsRequest.Response reportOffsets(
-            int brokerId, LogPosition position, long logStartOffset, long committedOffset, EpochMarker... markers) {
         TestBroker broker = cluster.getBroker(brokerId);
         var answer = new ReportPositionsRequest.Answer(
                 partitionId,
@@ -502,8 +515,7 @@ class LogSearchTest {
                 null,
                 null,
                 null,
-                List.of(markers),
-                committedOffset);
+                List.of(markers));
         return cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer)));
     }
 

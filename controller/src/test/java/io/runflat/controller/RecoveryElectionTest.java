@@ -404,7 +404,6 @@ class RecoveryElectionTest {
                 missingRanges,
                 discardedFrame,
                 waitedMs,
-                null,
                 null);
         cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer)));
     }

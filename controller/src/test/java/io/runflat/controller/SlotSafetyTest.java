@@ -205,7 +205,6 @@ class SlotSafetyTest extends SubstituteFixture {
                 null,
                 null,
                 null,
-                null,
                 null);
         cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer)));
     }

@@ -190,7 +190,7 @@ class RetainedLogTest {
     }
 
     @Test
-    void answerHasMarkersAndTheCommittedOffsetUntilTheLogFollowsTheSearchWinner() {
+    void answerHasMarkersUntilTheLogFollowsTheSearchWinner() {
         cluster.commitValues(1, 2, 3);
         cluster.replicas.forEach(cluster::waitForCatchUp);
         startLogSearch();
@@ -202,7 +202,6 @@ class RetainedLogTest {
         ReportPositionsRequest report = findLastReport(1);
         assertThat(report.search()).isNull();
         assertThat(report.answers().getFirst().markers()).hasSize(1);
-        assertThat(report.answers().getFirst().committedOffset()).isEqualTo(3);
     }
 
     @Test

@@ -41,7 +41,6 @@ public record ReportPositionsRequest(
      * @param waitedMs for how long this incarnation has answered the election
      * @param markers those of the log's last epochs that start below its end offset; null unless the log
      *     precedes a log search or a forced election
-     * @param committedOffset null if {@code markers} is
      */
     public record Answer(
             PartitionId partitionId,
@@ -53,15 +52,14 @@ public record ReportPositionsRequest(
             @Nullable List<OffsetRange> missingRanges,
             @Nullable Boolean discardedFrame,
             @Nullable Long waitedMs,
-            @Nullable List<EpochMarker> markers,
-            @Nullable Long committedOffset) {
+            @Nullable List<EpochMarker> markers) {
         public Answer(
                 PartitionId partitionId,
                 int leaderEpoch,
                 DirectoryId directoryId,
                 LogPosition position,
                 @Nullable Long logStartOffset) {
-            this(partitionId, leaderEpoch, directoryId, position, logStartOffset, null, null, null, null, null, null);
+            this(partitionId, leaderEpoch, directoryId, position, logStartOffset, null, null, null, null, null);
         }
     }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A log that has answered a recovery election.
  *
  * @param markers those of the last epochs that start below the end offset; empty if the answer has none
- * @param committedOffset a lower bound, because a log stores it only with its next entry
+ * @param precedesLogSearch whether the log has not followed the winner of a running or completed log search
  */
 record Candidate(
         int brokerId,
@@ -25,7 +25,7 @@ record Candidate(
         @Nullable List<OffsetRange> missingRanges,
         long waitedMs,
         List<EpochMarker> markers,
-        long committedOffset) {
+        boolean precedesLogSearch) {
     /** Returns whether {@code other} has every record of this log, apart from deletions. */
     boolean isPrefixOf(Candidate other) {
         return findCommonEndOffset(other) == position.offset();

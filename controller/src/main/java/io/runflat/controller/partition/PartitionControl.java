@@ -104,6 +104,10 @@ public final class PartitionControl {
         writeChange(partitionId, change);
     }
 
+    boolean hasAcceptedLoss() {
+        return writer.hasAcceptedLoss();
+    }
+
     /** Topic IDs never repeat, and an accepted loss has set the forced election epoch in each topic that existed then. */
     private boolean mayRepeatLostPartition(PartitionId partitionId) {
         PartitionInfo first = state.findPartition(new PartitionId(partitionId.topicId(), 0));

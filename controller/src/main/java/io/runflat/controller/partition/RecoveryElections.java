@@ -136,15 +136,15 @@ public final class RecoveryElections {
             }
             // A log search advances with the time, since it also depends on the brokers that have no log.
             if (partition.isSearchingLogs()) {
-                MissedDeletion missed = selectLog(partition, collectCandidates(partition, election))
-                        .findMissedDeletion();
+                MissedDeletion missed =
+                        selectLog(collectCandidates(partition, election)).findMissedDeletion();
                 if (missed != null && missed.extension().brokerId() == request.brokerId()) {
                     deletions.add(new Deletion(
                             answer.partitionId(),
                             answer.leaderEpoch(),
                             answer.directoryId(),
                             missed.prefix().logStartOffset(),
-                            missed.prefix().findCommonEndOffset(missed.extension())));
+                            missed.prefix().position().offset()));
                 }
             } else if (advanceElection(answer.partitionId(), election, 0)) {
                 elections.remove(answer.partitionId());
@@ -238,8 +238,7 @@ public final class RecoveryElections {
     private boolean advanceSearch(
             PartitionId partitionId, PartitionInfo partition, Election election, List<Candidate> candidates) {
         boolean hasAllAnswers = searchProgress.isComplete(election.metadataVersion) && hasQuorum(partition, candidates);
-        election.awaitedDeletion =
-                hasAllAnswers ? selectLog(partition, candidates).findMissedDeletion() : null;
+        election.awaitedDeletion = hasAllAnswers ? selectLog(candidates).findMissedDeletion() : null;
         if (hasAllAnswers && election.awaitedDeletion == null) {
             partitions.writeChange(partitionId, createElection(partition, candidates, /* isForced= */ true));
             return true;
@@ -329,11 +328,17 @@ public final class RecoveryElections {
                             answer.missingRanges(),
                             Objects.requireNonNullElse(answer.waitedMs(), 0L),
                             Objects.requireNonNullElse(answer.markers(), List.of()),
-                            Objects.requireNonNullElse(answer.committedOffset(), 0L)));
+                            partition.isSearchingLogs() || (!intact && precedesCompletedSearch(partition, answer))));
                 }
             }
         }
         return candidates;
+    }
+
+    /** The epoch of a search's winner exceeds that of every log by more than {@link PartitionChange#LOST_EPOCH_MARGIN}. */
+    private boolean precedesCompletedSearch(PartitionInfo partition, Answer answer) {
+        return partitions.hasAcceptedLoss()
+                && partition.forcedElectionEpoch() - answer.position().epoch() > PartitionChange.LOST_EPOCH_MARGIN;
     }
 
     private static List<Integer> listAskedBrokers(PartitionInfo partition, Election election) {
@@ -363,14 +368,13 @@ public final class RecoveryElections {
      */
     private static Candidate chooseWinner(PartitionInfo partition, List<Candidate> candidates) {
         if (partition.isSearchingLogs() || !hasQuorum(partition, candidates)) {
-            return selectLog(partition, candidates).getWinner();
+            return selectLog(candidates).getWinner();
         }
         return Collections.max(candidates.stream().filter(Candidate::intact).toList(), CANDIDATE_ORDER);
     }
 
-    private static LogSelection selectLog(PartitionInfo partition, List<Candidate> candidates) {
+    private static LogSelection selectLog(List<Candidate> candidates) {
         return new LogSelection(
-                partition,
                 candidates.stream().sorted(CANDIDATE_ORDER.reversed()).toList());
     }
 
@@ -389,7 +393,7 @@ public final class RecoveryElections {
                 .toList();
         return !answeredIds.isEmpty()
                 && groupAdmittedReplicasBySlot(partition).stream().allMatch(answeredIds::containsAll)
-                && selectLog(partition, candidates).getWinner().intact();
+                && selectLog(candidates).getWinner().intact();
     }
 
     private static long countIntactSlots(PartitionInfo partition, List<Candidate> candidates) {

@@ -178,8 +178,7 @@ final class PositionReporter {
                 listMissingRanges(replica.getLog()),
                 replica.getDirectory().hasDiscardedFrame(),
                 shard.getTimeMs() - startTimeMs,
-                needsComparison ? listLastMarkers(replica.getLog()) : null,
-                needsComparison ? replica.getLog().getCommittedOffset() : null);
+                needsComparison ? listLastMarkers(replica.getLog()) : null);
     }
 
     private static List<EpochMarker> listLastMarkers(PartitionLog log) {
