@@ -1,6 +1,6 @@
 # A drain that fills its own destination does not end
 
-**Found by** a tester, which is a model. A partition of 180 MB moved to a volume of 256 MiB, and the copy stopped with 59 MiB free.
+**Partly open. Found by** a tester, which is a model. A partition of 180 MB moved to a volume of 256 MiB, and the copy stopped with 59 MiB free.
 Two runs reached their timeouts without naming a reason, although another broker had space. Nothing is lost.
 
 **Cause.** Backfill pauses one reserve before the directory is full (`BackfillPlan.isPaused`). The metadata still shows a healthy directory,
@@ -19,7 +19,8 @@ once per run and broker, without a new plan, and without a further rack conflict
 Equal thresholds were rejected by reading the code. A move would then fill its destination, whose other partitions would stop taking writes.
 
 **Tests.** `PausedCopiesTest` and `NewReplicaTest.goesToADirectoryWithSpareSpace`. `TailJoinTest.backfillCompletesUnlessItsDirectoryIsReportedAsFull`
-now asserts the new field instead of the health. On real processes, the first drain completes, and so do the three scenarios above.
+is still expected to fail: the metadata does not show the pause, so only a running drain or rebalance redirects a copy.
+The fix had weakened that test to assert what its set-up waited for; its former form is restored. On real processes, the first drain completes, and so do the three scenarios above.
 
 **Cost.** One optional field, and one status request per broker every 2 s while a move is incomplete. An unfenced broker that does not answer delays the command
 by 2 s each time. A rebalance can complete with uneven counts. A move to a broker of 0.2.0 still waits without a reason.

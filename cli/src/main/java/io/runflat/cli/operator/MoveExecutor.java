@@ -108,10 +108,7 @@ final class MoveExecutor {
                                 awaited.size(),
                                 pendingMoves.size(),
                                 describeObstacle(image, unfinished) + planningError));
-                // The replacement of an outdated plan would reverse a redirection, to restore the balance.
-                if (!isPlanOutdated(image, partitions)) {
-                    pausedCopies.planRedirection(state, awaited).ifPresent(this::addRedirection);
-                }
+                pausedCopies.planRedirection(state, awaited).ifPresent(this::addRedirection);
             }
             startMoves(selectMoves(image, reassigning));
             Thread.sleep(POLL_INTERVAL);
@@ -158,7 +155,9 @@ final class MoveExecutor {
 
     private void replacePlan(ClusterState state) {
         try {
-            setPendingMoves(planner.apply(state));
+            setPendingMoves(planner.apply(state).stream()
+                    .filter(move -> !pausedCopies.reversesRedirection(state.image(), move))
+                    .toList());
             planningError = "";
         } catch (IllegalArgumentException e) {
             // The previous plan stays, since the missing destination may be restarting.

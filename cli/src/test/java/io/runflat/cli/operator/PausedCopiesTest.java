@@ -18,6 +18,7 @@ import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.SecurityImage;
@@ -33,9 +34,11 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs drains and rebalances against brokers with limited space. A partial copy occupies it until its reassignment completes. */
 class PausedCopiesTest {
@@ -46,6 +49,8 @@ class PausedCopiesTest {
         private final Map<Integer, Integer> copiedMibByBroker = new LinkedHashMap<>();
         private List<Integer> originalReplicas;
         private List<Integer> targetReplicas = List.of();
+        private List<Integer> unadmittedReplicas = List.of();
+        private List<Substitute> substitutes = List.of();
 
         TestPartition(int sizeMib, List<Integer> replicas) {
             this.sizeMib = sizeMib;
@@ -67,11 +72,14 @@ class PausedCopiesTest {
 
         PartitionInfo createInfo() {
             List<Integer> replicas = List.copyOf(copiedMibByBroker.keySet());
+            List<Integer> admittedReplicas = replicas.stream()
+                    .filter(id -> !unadmittedReplicas.contains(id))
+                    .toList();
             return new PartitionInfo(
                     replicas,
                     replicas.stream().map(DirectoryId::new).toList(),
                     targetReplicas,
-                    replicas,
+                    admittedReplicas,
                     replicas.getFirst(),
                     0,
                     0,
@@ -81,10 +89,10 @@ class PausedCopiesTest {
                     false,
                     -1,
                     replicas.stream()
-                            .filter(id -> !originalReplicas.contains(id))
+                            .filter(id -> !originalReplicas.contains(id) && substitutes.isEmpty())
                             .toList(),
-                    List.of(),
-                    replicas.stream().filter(this::isIncomplete).toList(),
+                    substitutes,
+                    admittedReplicas.stream().filter(this::isIncomplete).toList(),
                     List.of());
         }
     }
@@ -94,6 +102,10 @@ class PausedCopiesTest {
     private final Map<Integer, Integer> capacityMibByBroker = new TreeMap<>();
     private final List<TestPartition> partitions = new ArrayList<>();
     private Consumer<String> progressListener = _ -> {};
+    private Runnable stateListener = () -> {};
+    private Duration timeout = Duration.ofSeconds(30);
+    private List<BrokerStatus.Directory> emptyDirectories = List.of();
+    private int mibPerPoll = Integer.MAX_VALUE;
     private int reassignmentCount;
     private long version;
 
@@ -143,12 +155,170 @@ class PausedCopiesTest {
         assertThat(listAssignments()).containsOnly(List.of(1, 3));
     }
 
+    @Test
+    void redirectionLeavesTheSpaceThatRunningCopiesNeed() throws InterruptedException {
+        addBroker(1, null, 1_000);
+        addBroker(2, null, 1_000);
+        addBroker(3, null, 0);
+        addBroker(4, null, 90);
+        addPartitions(4, 38, List.of(1, 2));
+        mibPerPoll = 1;
+        stateListener = () -> {
+            if (listAssignments().stream().filter(List.of(1, 4)::equals).count() == 2) {
+                capacityMibByBroker.put(3, 90);
+            }
+        };
+
+        drainBroker(2);
+
+        assertThat(listAssignments())
+                .containsExactlyInAnyOrder(List.of(1, 3), List.of(1, 3), List.of(1, 4), List.of(1, 4));
+    }
+
+    @Test
+    void newPlanDoesNotAssignARedirectedCopyAgain() throws InterruptedException {
+        addBroker(1, null, 1_000);
+        addBroker(2, null, 0);
+        addBroker(3, null, 1_000);
+        addPartitions(3, 80, List.of(1));
+        registerBroker(3, null, DirectoryHealth.DEGRADED);
+        progressListener = _ -> {
+            if (reassignmentCount >= 2) {
+                registerBroker(3, null, DirectoryHealth.HEALTHY);
+            }
+        };
+
+        executePlan(state -> ReassignmentPlanner.planRebalance(state.image(), WIDTH, brokers.keySet()));
+
+        assertThat(listAssignments()).containsExactlyInAnyOrder(List.of(1), List.of(1), List.of(3));
+    }
+
+    @Test
+    void rebalanceCancelsAMoveThatHasFilledItsDestination() throws InterruptedException {
+        addBroker(1, null, 1_000);
+        addBroker(2, null, 40);
+        addPartitions(2, 80, List.of(1));
+        stateListener =
+                () -> registerBroker(2, null, hasSpareSpace(2) ? DirectoryHealth.HEALTHY : DirectoryHealth.FULL);
+
+        executePlan(state -> ReassignmentPlanner.planRebalance(state.image(), WIDTH, brokers.keySet()));
+
+        assertThat(listAssignments()).containsOnly(List.of(1));
+    }
+
+    @Test
+    void rebalanceCompletesIfTheFormerDestinationStaysFull() throws InterruptedException {
+        addBroker(1, null, 1_000);
+        addBroker(2, null, 0);
+        addPartitions(2, 80, List.of(1));
+        stateListener =
+                () -> registerBroker(2, null, reassignmentCount == 0 ? DirectoryHealth.HEALTHY : DirectoryHealth.FULL);
+
+        executePlan(state -> ReassignmentPlanner.planRebalance(state.image(), WIDTH, brokers.keySet()));
+
+        assertThat(listAssignments()).containsOnly(List.of(1));
+    }
+
+    @Test
+    void rebalanceCancelsAMoveWhoseReplicaNeverJoinedTheIsr() throws InterruptedException {
+        addBroker(1, null, 1_000);
+        addBroker(2, null, 0);
+        registerBroker(2, null, DirectoryHealth.FULL);
+        addPartitions(4, 80, List.of(1));
+        for (TestPartition partition : partitions.subList(0, 2)) {
+            partition.targetReplicas = List.of(2);
+            partition.copiedMibByBroker.put(2, 0);
+        }
+        partitions.getFirst().unadmittedReplicas = List.of(2);
+
+        executePlan(state -> ReassignmentPlanner.planRebalance(state.image(), WIDTH, brokers.keySet()));
+
+        assertThat(listAssignments()).containsOnly(List.of(1));
+    }
+
+    @Test
+    void drainRedirectsAPausedPermanentSubstitute() throws InterruptedException {
+        addBroker(1, null, 1_000);
+        addBroker(2, null, 1_000);
+        addBroker(3, null, 0);
+        addBroker(4, null, 1_000);
+        addPartitions(1, 80, List.of(1, 2));
+        partitions.getFirst().copiedMibByBroker.put(3, 0);
+        partitions.getFirst().substitutes = List.of(new Substitute(3, 2, Substitute.Role.PERMANENT));
+
+        drainBroker(2);
+
+        assertThat(listAssignments()).containsOnly(List.of(1, 4));
+    }
+
+    @Test
+    @ExpectedToFail(value = "concurrent-copies-exhaust-every-destination", withExceptions = AssertionError.class)
+    void drainCompletesIfOnlyAnotherAssignmentFits() throws InterruptedException {
+        addBroker(1, null, 1_000);
+        addBroker(2, null, 100);
+        addBroker(3, null, 100);
+        addBroker(4, null, 50);
+        // Brokers 2 and 4 are overcommitted, although 90 + 10, 80 + 20 and 40 would fit.
+        int[][] sizesAndDestinations = {{90, 2}, {20, 2}, {80, 4}, {10, 3}, {40, 3}};
+        for (int[] move : sizesAndDestinations) {
+            addPartitions(1, move[0], List.of(1));
+            partitions.getLast().targetReplicas = List.of(move[1]);
+            partitions.getLast().copiedMibByBroker.put(move[1], 0);
+        }
+        timeout = Duration.ofSeconds(10);
+
+        drainBroker(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "paused-copy-ignores-second-directory", withExceptions = AssertionError.class)
+    void drainUsesTheSecondDirectoryOfItsOnlyDestination() throws InterruptedException {
+        addBroker(1, null, 1_000);
+        addBroker(2, null, 40);
+        addPartitions(1, 80, List.of(1));
+        emptyDirectories = List.of(new BrokerStatus.Directory(new DirectoryId(100), "/large", true));
+        // A broker selects the large directory only when it creates the replica again.
+        stateListener = () -> {
+            if (reassignmentCount > 0
+                    && !partitions.getFirst().copiedMibByBroker.containsKey(2)) {
+                capacityMibByBroker.put(2, 1_000);
+            }
+        };
+        timeout = Duration.ofSeconds(5);
+
+        drainBroker(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "copy-is-redirected-only-once", withExceptions = AssertionError.class)
+    void drainRedirectsACopyThatPausesOnTheSameBrokerAgain() throws InterruptedException {
+        addBroker(1, null, 1_000);
+        addBroker(2, null, 10);
+        addBroker(3, null, 10);
+        addPartitions(1, 80, List.of(1));
+        // The second destination fails until the move has returned to the first, and then has ample space.
+        stateListener = () -> {
+            registerBroker(3, null, reassignmentCount == 2 ? DirectoryHealth.FAILED : DirectoryHealth.HEALTHY);
+            capacityMibByBroker.put(3, reassignmentCount > 2 ? 1_000 : 10);
+        };
+        timeout = Duration.ofSeconds(7);
+
+        drainBroker(1);
+    }
+
     private void drainBroker(int brokerId) throws InterruptedException {
         overrides.put(brokerId, Map.of(BrokerSetting.CORDONED_LOG_DIRS.getName(), "*"));
-        executePlan(state -> ReassignmentPlanner.planDrain(state.image(), WIDTH, brokerId, brokers.keySet()));
+        executePlan(
+                state -> ReassignmentPlanner.planDrain(state.image(), WIDTH, brokerId, brokers.keySet()),
+                partition -> partition.info().replicas().contains(brokerId));
     }
 
     private void executePlan(Function<ClusterState, List<Move>> planner) throws InterruptedException {
+        executePlan(planner, NamedPartition::isReassigning);
+    }
+
+    private void executePlan(Function<ClusterState, List<Move>> planner, Predicate<NamedPartition> isUnfinished)
+            throws InterruptedException {
         MoveExecutor executor = new MoveExecutor(
                 this::readState,
                 this::startReassignments,
@@ -156,9 +326,9 @@ class PausedCopiesTest {
                 planner.apply(readState()),
                 planner,
                 4,
-                NamedPartition::isReassigning,
+                isUnfinished,
                 progressListener);
-        assertThat(executor.executeMoves(Duration.ofSeconds(30).toNanos())).isTrue();
+        assertThat(executor.executeMoves(timeout.toNanos())).isTrue();
     }
 
     private Outcome.Response startReassignments(AlterReassignmentsRequest request) {
@@ -166,16 +336,17 @@ class PausedCopiesTest {
             TestPartition partition = partitions.get(reassignment.partitionId().index());
             partition.targetReplicas = List.copyOf(Objects.requireNonNull(reassignment.targetReplicas()));
             partition.targetReplicas.forEach(id -> partition.copiedMibByBroker.putIfAbsent(id, 0));
+            partition.substitutes = List.of();
             reassignmentCount++;
         }
         return new Outcome.Response(
                 request.reassignments().stream().map(_ -> Outcome.SUCCESS).toList());
     }
 
-    /** Advances all copies at the same rate, until each is complete or paused. */
+    /** Advances all copies at the same rate, by {@code mibPerPoll} or until each is complete or paused. */
     private void runBackfills() {
         boolean hasProgress = true;
-        while (hasProgress) {
+        for (int copiedMib = 0; hasProgress && copiedMib < mibPerPoll; copiedMib++) {
             hasProgress = false;
             partitions.forEach(TestPartition::tryCompletion);
             for (TestPartition partition : partitions) {
@@ -198,6 +369,7 @@ class PausedCopiesTest {
 
     private ClusterState readState() {
         runBackfills();
+        stateListener.run();
         var topic = new TopicInfo(
                 new TopicId(1, 1),
                 "events",
@@ -223,16 +395,22 @@ class PausedCopiesTest {
 
     private BrokerStatus createStatus(int brokerId) {
         var directory = new BrokerStatus.Directory(new DirectoryId(brokerId), "/data", hasSpareSpace(brokerId));
-        return new BrokerStatus(List.of(directory), new BackfillProgress(List.of(), 0));
+        List<BrokerStatus.Directory> directories = new ArrayList<>(emptyDirectories);
+        directories.add(directory);
+        return new BrokerStatus(directories, new BackfillProgress(List.of(), 0));
     }
 
     /** Backfill pauses once the broker stores {@code capacityMib}. */
     private void addBroker(int id, @Nullable String rack, int capacityMib) {
-        var directory = new BrokerInfo.Directory(new DirectoryId(id), DirectoryHealth.HEALTHY, 0, null);
+        registerBroker(id, rack, DirectoryHealth.HEALTHY);
+        capacityMibByBroker.put(id, capacityMib);
+    }
+
+    private void registerBroker(int id, @Nullable String rack, DirectoryHealth health) {
+        var directory = new BrokerInfo.Directory(new DirectoryId(id), health, 0, null);
         brokers.put(
                 id,
                 new BrokerInfo(id, 1, rack, Map.of(), new Endpoint("broker", id), 1, List.of(directory), false, false));
-        capacityMibByBroker.put(id, capacityMib);
     }
 
     private void addPartitions(int count, int sizeMib, List<Integer> replicas) {
