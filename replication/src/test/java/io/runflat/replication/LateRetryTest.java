@@ -110,6 +110,42 @@ class LateRetryTest {
         assertThat(sendBatch(batch)).usingRecursiveComparison().isEqualTo(original);
     }
 
+    /** Broker 2 leads with no entries after its restart, so broker 3 receives only its marker. */
+    @Test
+    void lastRetrySurvivesTheEpochOfALeaderThatLacksIt() {
+        ByteBuf batch = createBatch(1);
+        AppendResult original = retryAheadOfNewBatches(batch);
+        deleteRecords();
+        cluster.getBroker(1).crash();
+        cluster.getBroker(2).crash();
+        cluster.getBroker(2).start();
+        cluster.electLeader(2, List.of(2, 3));
+        cluster.waitUntil(() -> cluster.getBroker(3).getLog().getEndEpoch() == cluster.leaderEpoch);
+        cluster.electLeader(3, List.of(2, 3));
+        cluster.getBroker(3).clientsReverseRetries = true;
+
+        assertThat(sendBatch(batch)).usingRecursiveComparison().isEqualTo(original);
+    }
+
+    /** Broker 2 truncates its own marker, and leads again after a leader that has no entries. */
+    @Test
+    void lastRetrySurvivesTheTruncationOfAMarker() {
+        ByteBuf batch = createBatch(1);
+        AppendResult original = retryAheadOfNewBatches(batch);
+        deleteRecords();
+        cluster.getBroker(1).crash();
+        cluster.getBroker(3).crash();
+        cluster.electLeader(2, List.of(2, 3), 2);
+        cluster.waitUntil(() -> cluster.getBroker(2).getLog().getEndEpoch() == cluster.leaderEpoch);
+        cluster.getBroker(3).start();
+        cluster.electLeader(3, List.of(2, 3));
+        cluster.waitUntil(() -> cluster.getBroker(2).getLog().getEndEpoch() == cluster.leaderEpoch);
+        cluster.electLeader(2, List.of(2, 3));
+        cluster.getBroker(2).clientsReverseRetries = true;
+
+        assertThat(sendBatch(batch)).usingRecursiveComparison().isEqualTo(original);
+    }
+
     @Test
     @ExpectedToFail(value = "repeated-retry-of-a-deleted-batch-after-an-outage", withExceptions = AssertionError.class)
     void lastRetrySurvivesARestartOfAllReplicas() {

@@ -71,7 +71,7 @@ public final class Leader implements OutboundStream.Listener {
         replicaSet.applyInfo(replica.getInfo(), shard.getTimeMs());
         this.self = Objects.requireNonNull(replicaSet.findReplica(shard.getBrokerId()), "The leader is not a replica");
         replica.getAwaitedRetries().truncateTo(log.getEndOffset());
-        replica.getLastRetries().startLeaderEpoch(epoch, log.getEndPosition());
+        replica.getLastRetries().startLeaderEpoch(epoch, log.getEpochHistory()::findEpochEnd);
         // The time distinguishes two copies of one directory.
         log.appendMarker(
                 epoch,

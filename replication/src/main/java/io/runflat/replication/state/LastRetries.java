@@ -6,7 +6,10 @@ import io.runflat.replication.protocol.LastRetry;
 import io.runflat.storage.RememberedBatch;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.SequencedMap;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +23,27 @@ public final class LastRetries {
     /** Older entries are not sent to a new stream. Far above the Java producer's default delivery timeout. */
     private static final long MAX_REPLICATED_AGE_MS = 900_000;
 
-    private record Entry(LastRetry retry, long version, long timeMs) {}
+    private static final int MAX_EPOCH_COUNT = 8;
+
+    /** The leaders of {@code leaderEpochs} had the original, and so has every log that passes its offset in one of these epochs. */
+    private record Entry(LastRetry retry, NavigableSet<Integer> leaderEpochs, long version, long timeMs) {
+        void addEpoch(int leaderEpoch) {
+            leaderEpochs.add(leaderEpoch);
+            if (leaderEpochs.size() > MAX_EPOCH_COUNT) {
+                leaderEpochs.pollFirst();
+            }
+        }
+
+        boolean isInLog(IntFunction<@Nullable LogPosition> findEpochEnd) {
+            return leaderEpochs.stream().anyMatch(epoch -> {
+                LogPosition end = findEpochEnd.apply(epoch);
+                return end != null && end.epoch() == epoch && retry.original().baseOffset() < end.offset();
+            });
+        }
+    }
 
     /** In the order of their versions. */
     private final SequencedMap<Long, Entry> entriesByProducerId = new LinkedHashMap<>(0);
-
-    /** The offsets refer to the log of this epoch's leader. */
-    private int leaderEpoch = LogPosition.NO_EPOCH;
 
     private long version;
 
@@ -37,24 +54,26 @@ public final class LastRetries {
         return version;
     }
 
-    public void addEntry(int entryLeaderEpoch, LastRetry retry, long nowMs) {
-        if (entryLeaderEpoch != leaderEpoch) {
-            entriesByProducerId.clear();
-            leaderEpoch = entryLeaderEpoch;
-        }
-        entriesByProducerId.putLast(retry.identity().producerId(), new Entry(retry, ++version, nowMs));
+    public void addEntry(int leaderEpoch, LastRetry retry, long nowMs) {
+        long producerId = retry.identity().producerId();
+        Entry previous = entriesByProducerId.get(producerId);
+        NavigableSet<Integer> epochs =
+                previous != null && previous.retry().equals(retry) ? previous.leaderEpochs() : new TreeSet<>();
+        Entry entry = new Entry(retry, epochs, ++version, nowMs);
+        entry.addEpoch(leaderEpoch);
+        entriesByProducerId.putLast(producerId, entry);
         if (entriesByProducerId.size() > MAX_COUNT) {
             entriesByProducerId.pollFirstEntry();
         }
     }
 
-    /** Keeps the entries whose batches a log that ends at {@code logEnd} has received and not truncated. */
-    public void startLeaderEpoch(int newLeaderEpoch, LogPosition logEnd) {
-        entriesByProducerId
-                .values()
-                .removeIf(entry -> logEnd.epoch() != leaderEpoch
-                        || entry.retry().original().baseOffset() >= logEnd.offset());
-        leaderEpoch = newLeaderEpoch;
+    /**
+     * Keeps the entries whose batches the log has received and not truncated. {@code findEpochEnd} is its {@link
+     * io.runflat.storage.EpochHistory#findEpochEnd}.
+     */
+    public void startLeaderEpoch(int newLeaderEpoch, IntFunction<@Nullable LogPosition> findEpochEnd) {
+        entriesByProducerId.values().removeIf(entry -> !entry.isInLog(findEpochEnd));
+        entriesByProducerId.values().forEach(entry -> entry.addEpoch(newLeaderEpoch));
     }
 
     /** Valid only on the leader. */

@@ -17,7 +17,7 @@ class LastRetriesTest {
         LastRetries retries = new LastRetries();
         retries.addEntry(5, retry, 0);
 
-        retries.startLeaderEpoch(7, new LogPosition(endEpoch, endOffset));
+        retries.startLeaderEpoch(7, epoch -> epoch >= endEpoch ? new LogPosition(endEpoch, endOffset) : null);
 
         assertThat(retries.findOriginal(retry.identity())).isEqualTo(isKept ? retry.original() : null);
     }
