@@ -288,6 +288,20 @@ class ImpairmentTest {
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(1);
     }
 
+    @Test
+    @ExpectedToFail(value = "periodic-bulk-load-rotates-demotions", withExceptions = AssertionError.class)
+    void periodicLinkDelayOfTheLeaderDemotesAtMostOneBroker() {
+        startCluster(3);
+        Set<Integer> demotedIds = new TreeSet<>();
+        for (int burstIndex = 0; burstIndex < 4; burstIndex++) {
+            demotedIds.addAll(delayLinkOfLeader(12_000));
+            cluster.network.clearSlowdowns();
+            cluster.scheduler.runForMs(15_000);
+        }
+
+        assertThat(demotedIds).hasSizeLessThan(2);
+    }
+
     /** Each handover restarts the transfer. */
     @Test
     void longTransferThatMovesWithTheLeadershipDemotesAtMostOneBroker() {

@@ -446,6 +446,22 @@ class QuotaTest {
         assertThat(batchCount).isEqualTo(7);
     }
 
+    /** Each client expires its batch after 120 s, the default delivery timeout, and stays connected. */
+    @Test
+    @ExpectedToFail(value = "quota-goes-to-expired-requests", withExceptions = AssertionError.class)
+    void firstRequestsAreNotStoredAfterTheirDeliveryTimeout() {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND / 10);
+        for (int second = 0; second < 60; second++) {
+            sendBatches(connectSoftware("apache-kafka-java"), 5, BYTES_PER_SECOND / 10);
+            broker.scheduler.runForMs(1_000);
+        }
+        broker.scheduler.runForMs(120_000);
+        int expectedCount = broker.getPartition(topic, 0).batches.size();
+        broker.scheduler.runForMs(1_000_000);
+
+        assertThat(broker.getPartition(topic, 0).batches.size()).isEqualTo(expectedCount);
+    }
+
     /** Causes a deficit of 200 s at a tenth of {@link #BYTES_PER_SECOND}. */
     private void queueRequestsOfClosedConnections() {
         IntStream.range(0, 200).forEach(_ -> {
