@@ -13,9 +13,10 @@ The search waits for that report, so the condition holds at the election.
 **Limits.** A forced election does not wait: between the answers and the report of the deletion, it [elects the longer log](bug-forced-election-elects-prefix.md), which may not have applied it.
 The deletion precedes the end of the search, so a log may apply it and then lose to one that answers later.
 
-**Second fix.** A log with the highest position adopted no start offset, so it reverted the deletion of a prefix with a lower epoch. The winner now adopts that of every prefix.
-It ignores a divergent log, whose deletion may depend on discarded records. A search can thus repeat a deletion that a forced election had reverted while the prefix was down.
-`highestLogAppliesTheDeletionOfItsPrefix` fails without this fix, and its reproduction on real processes passes.
+**Still open.** A log with the highest position adopts no start offset, so it reverts the deletion of a lower prefix. `highestLogAppliesTheDeletionOfItsPrefix` is expected to fail.
+
+**Reverted attempt.** The winner adopted the start offset of every prefix. A tester (a model) showed that this deletes 50 acknowledged records when a divergent log of 0.2.0 looks like a prefix,
+and that it repeats a deletion that a forced election had reverted. `highestLogIgnoresTheDeletionOfALowerLogThatMayDiverge` covers the first.
 
 **Tests.** `LogSearchTest.logWinsOverItsPrefixWithAHigherStartOffset` and `RetainedLogTest.deletionOfALogSearchIsDurableOnceReported` fail without the fix.
 The reproduction on real processes passes, as does a variant with DeleteRecords on the prefix with the higher epoch, in which no deleted record is served.

@@ -1,7 +1,6 @@
 package io.runflat.controller.partition;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,14 +15,11 @@ final class LogSelection {
     /** {@code extension} continues {@code prefix}, but has a lower start offset. */
     record MissedDeletion(Candidate extension, Candidate prefix) {}
 
-    private final List<Candidate> candidates;
-
     /** Starts with the highest log. Each further one replaces its predecessor. */
     private final List<Candidate> selectedLogs = new ArrayList<>();
 
     /** {@code candidates} are in descending order. */
     LogSelection(List<Candidate> candidates) {
-        this.candidates = candidates;
         for (Candidate candidate : candidates) {
             if (selectedLogs.isEmpty() || replacesLog(candidate, selectedLogs.getLast())) {
                 selectedLogs.add(candidate);
@@ -36,7 +32,7 @@ final class LogSelection {
         return selectedLogs.getLast();
     }
 
-    /** Returns the next deletion that the election of the winner would revert, or null. */
+    /** Returns the next deletion of a higher log that the election of the winner would revert, or null. */
     @Nullable
     MissedDeletion findMissedDeletion() {
         for (int index = 1; index < selectedLogs.size(); index++) {
@@ -45,12 +41,7 @@ final class LogSelection {
                 return new MissedDeletion(selectedLogs.get(index), prefix);
             }
         }
-        return candidates.stream()
-                .filter(prefix ->
-                        prefix.logStartOffset() > getWinner().logStartOffset() && prefix.isPrefixOf(getWinner()))
-                .max(Comparator.comparingLong(Candidate::logStartOffset))
-                .map(prefix -> new MissedDeletion(getWinner(), prefix))
-                .orElse(null);
+        return null;
     }
 
     private static boolean replacesLog(Candidate lower, Candidate higher) {
