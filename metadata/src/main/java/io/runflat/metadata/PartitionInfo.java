@@ -345,6 +345,16 @@ public record PartitionInfo(
         if (condition == ReplicaCondition.HEALTHY || !condition.isBetterThan(ReplicaCondition.SHUTTING_DOWN)) {
             return condition == ReplicaCondition.HEALTHY;
         }
+        return lacksEquivalentMembers(broker, directoryId, retainedIds, findBroker);
+    }
+
+    /** Returns whether too few ISR members among {@code retainedIds} are in as good a condition as the replica of {@code broker}. */
+    public boolean lacksEquivalentMembers(
+            BrokerInfo broker,
+            DirectoryId directoryId,
+            List<Integer> retainedIds,
+            IntFunction<@Nullable BrokerInfo> findBroker) {
+        ReplicaCondition condition = ReplicaCondition.evaluateReplica(broker, directoryId);
         int memberCount = 0;
         for (int memberId : isr) {
             BrokerInfo member = findBroker.apply(memberId);

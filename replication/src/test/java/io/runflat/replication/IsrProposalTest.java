@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IsrProposalTest {
     private final TestCluster cluster = new TestCluster();
@@ -152,6 +153,28 @@ class IsrProposalTest {
         cluster.commitIsr(1, 2);
         cluster.waitUntil(() -> !cluster.proposals.isEmpty());
         assertThat(cluster.proposals.getFirst().isr()).containsExactly(1, 2, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readmissionBackoffEndsOnceTheIsrDependsOnAWorseMember(boolean isMemberSlow) {
+        cluster.isolate(3);
+        leader.append(7);
+        assertThat(cluster.waitForProposal().isr()).containsExactly(1, 2);
+        cluster.commitIsr(1, 2);
+        cluster.proposals.clear();
+        cluster.network.unblockAllLinks();
+        assertNoAdmissionIsProposed(200);
+
+        if (isMemberSlow) {
+            cluster.getBroker(2).impairment = Impairment.SLOW_PROCESS;
+            cluster.publishImage();
+        } else {
+            degradeMemberDisk();
+        }
+        cluster.scheduler.runForMs(200);
+
+        assertThat(cluster.proposals).anyMatch(proposal -> proposal.isr().contains(3));
     }
 
     private void demoteFollower() {

@@ -242,13 +242,19 @@ final class IsrPolicy {
         return broker != null
                 && broker.epoch() == subscription.brokerEpoch()
                 && replica.getInfo().canAdmit(broker, subscription.directoryId(), retainedIds, shard::findBroker)
-                && (isAdmissionDue(follower) || hasMemberToRemove() || !hasEnoughReplicas());
+                && (isAdmissionDue(follower, broker, subscription) || hasMemberToRemove() || !hasEnoughReplicas());
     }
 
-    /** A degraded follower would displace the demoted member that has replaced it. */
-    private boolean isAdmissionDue(ReplicaProgress follower) {
-        return follower.lag.isReadmissionDue(shard.getTimeMs())
-                && (!hasDegradedDirectory(follower) || replica.getInfo().lacksWritableReplicas(shard::findBroker));
+    /**
+     * The backoff ends once the ISR depends on a member in a worse condition. A degraded follower would displace the demoted member
+     * that has replaced it.
+     */
+    private boolean isAdmissionDue(ReplicaProgress follower, BrokerInfo broker, Subscription subscription) {
+        PartitionInfo info = replica.getInfo();
+        return (follower.lag.isReadmissionDue(shard.getTimeMs())
+                        || info.lacksEquivalentMembers(
+                                broker, subscription.directoryId(), info.isr(), shard::findBroker))
+                && (!hasDegradedDirectory(follower) || info.lacksWritableReplicas(shard::findBroker));
     }
 
     private boolean hasDegradedDirectory(ReplicaProgress follower) {
