@@ -24,3 +24,5 @@ The fix had weakened that test to assert what its set-up waited for; its former 
 
 **Cost.** One optional field, and one status request per broker every 2 s while a move is incomplete. An unfenced broker that does not answer delays the command
 by 2 s each time. A rebalance can complete with uneven counts. A move to a broker of 0.2.0 still waits without a reason.
+
+**Two brokers with paused copies.** In one run by a tester (a model), two brokers each had a paused copy in a small directory and an empty large one. Each excluded the other from redirections, so the drain moved nothing. This is not fixed.

@@ -1,6 +1,6 @@
 # An old disk and a failed directory together lost records
 
-**Found by** simulator seed 24225 on `4695e8ad`; seeds 36003, 41836 and 48094 are the same. Not fixed: it needs two faulty disks of one partition.
+**Found by** simulator seed 24225 on `4695e8ad`; seeds 36003, 41836 and 48094 are the same, as are 101098 and 126999 on `02ed9db7`. Not fixed: it needs two faulty disks of one partition.
 
 **Symptom.** Brokers 1 and 2 held 169 records, and broker 3 none. After a power loss, broker 1 started from a copy of its disk that was not below its witness. At that moment
 broker 2 reported its directory as failed after an I/O error. The recovery election chose broker 3.
