@@ -8,7 +8,7 @@
 Its started moves are redirected even if their replicas have not joined the ISR. Without that, one move remained in one of two runs on real processes.
 
 **Failed attempt.** The first change alone: the directory stayed full, with 28 MiB free, for the 25 s observed after its last move was cancelled, so the pending moves waited.
-In another run, only WAL files remained, and the directory was still full after 60 s. That is not fixed.
+In another run, only WAL files remained, and the directory was still full after 60 s. That is not fixed: `DirectoryHealthTest.fullDirectoryWithoutLogsReleasesItsUnusedWalFiles` is expected to fail.
 
 **Tests.** `PausedCopiesTest.rebalanceCancelsAMoveThatHasFilledItsDestination`, `rebalanceCancelsAMoveWhoseReplicaNeverJoinedTheIsr` and `rebalanceCompletesIfTheFormerDestinationStaysFull`.
 

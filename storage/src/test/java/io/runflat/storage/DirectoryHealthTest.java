@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DirectoryHealthTest {
     private final SimulatedStorage storage = new SimulatedStorage(3).startDirectory();
@@ -176,6 +177,20 @@ final class DirectoryHealthTest {
         batches.addAll(storage.appendCommittedBatches(log, 400, 500));
         storage.restartAfterPowerLoss();
         storage.assertLogEndsWith(storage.findLog(0), batches);
+    }
+
+    /** Other files take the free space, and only unused WAL files could give way. */
+    @Test
+    @ExpectedToFail(value = "rebalance-under-load-fills-destination", withExceptions = AssertionError.class)
+    void fullDirectoryWithoutLogsReleasesItsUnusedWalFiles() {
+        storage.appendCommittedBatches(log, 1_000, 1_000);
+        storage.getStore(0).deleteLog(log);
+        storage.scheduler.runForMs(60_000);
+
+        storage.fileSystem.setCapacityBytes(storage.fileSystem.getUsedBytes());
+        storage.scheduler.runForMs(60_000);
+
+        assertThat(storage.directory.getHealth()).isEqualTo(HEALTHY);
     }
 
     @Test
