@@ -175,10 +175,12 @@ public final class ClusterClock {
      */
     public synchronized boolean isRetainedBeforeStep(long writeTimeMs, long retentionMs) {
         long nowMs = clock.getMonotonicMs();
-        return quorumSteps
-                .findRecentSteps(nowMs, retentionMs)
-                .mapToLong(step -> nowMs + step.offsetMs() - writeTimeMs)
-                .anyMatch(ageMs -> ageMs > -READING_TIMEOUT_MS && ageMs <= retentionMs);
+        return quorumSteps.findRecentSteps(nowMs, retentionMs).anyMatch(step -> {
+            long ageMs = nowMs + step.offsetMs() - writeTimeMs;
+            // An earlier, forgotten step can leave a write time in the future, which this one has skipped.
+            boolean expiredAtStep = writeTimeMs < step.endMs() + upperBoundOffsetMs - retentionMs;
+            return ageMs <= retentionMs && (ageMs > -READING_TIMEOUT_MS || expiredAtStep);
+        });
     }
 
     /** Returns by how much each known clock is ahead of their median. */

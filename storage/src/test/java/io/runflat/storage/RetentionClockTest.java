@@ -227,6 +227,25 @@ final class RetentionClockTest {
         assertThat(log.getStartOffset()).isZero();
     }
 
+    /** The first step raises the write time, and the controllers forget it in their restart. */
+    @Test
+    void writeTimeThatACorrectedStepRaisedSurvivesALargerStepDuringDowntime() {
+        commitBatch(0);
+        storage.scheduler.runForMs(TOLERANCE_MS);
+        setAllClockErrors(3_600_000);
+        storage.scheduler.runForMs(5_000);
+        forceCheckpoint();
+        storage.controllerClocks.setErrorsMs(0, 0, 0);
+        storage.controllerClocks.restartControllers();
+        restartWithAllClockErrors(0);
+
+        restartWithAllClockErrors(YEAR_MS);
+
+        assertThat(log.getStartOffset()).isZero();
+        storage.scheduler.runForMs(RETENTION_MS);
+        assertThat(log.getStartOffset()).isEqualTo(1);
+    }
+
     @Test
     @ExpectedToFail("A forward step of most clocks that no running node has seen expires records early")
     void forwardStepWhileAllNodesAreDownDeletesNothingEarly() {
