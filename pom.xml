@@ -5,7 +5,7 @@
 
   <groupId>io.runflat</groupId>
   <artifactId>runflat</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A replicated log broker that speaks the Kafka protocol and keeps its latency when a disk stalls</description>
 
@@ -22,7 +22,9 @@
     <module>testkit</module>
     <module>storage</module>
     <module>metadata</module>
-    <module>controller-client</module>
+    <module>placement</module>
+    <module>controller-protocol</module>
+    <module>lifecycle</module>
     <module>controller</module>
     <module>replication</module>
     <module>groups</module>
@@ -81,7 +83,17 @@
       </dependency>
       <dependency>
         <groupId>io.runflat</groupId>
-        <artifactId>runflat-controller-client</artifactId>
+        <artifactId>runflat-placement</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.runflat</groupId>
+        <artifactId>runflat-controller-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.runflat</groupId>
+        <artifactId>runflat-lifecycle</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -330,6 +342,7 @@
           <java>
             <palantirJavaFormat>
               <version>2.103.0</version>
+              <formatJavadoc>true</formatJavadoc>
             </palantirJavaFormat>
           </java>
         </configuration>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.runflat</groupId>
     <artifactId>runflat</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
 
   <artifactId>runflat-controller</artifactId>
@@ -15,7 +15,16 @@
   <dependencies>
     <dependency>
       <groupId>io.runflat</groupId>
-      <artifactId>runflat-controller-client</artifactId>
+      <artifactId>runflat-controller-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.runflat</groupId>
+      <artifactId>runflat-placement</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.runflat</groupId>
+      <artifactId>runflat-lifecycle</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.apache.ratis</groupId>

@@ -17,7 +17,7 @@ each other by convention, and none looked at a batch's content. Real processes s
 ## One decision
 
 `AdmissionRules.decideBatch` returns append, duplicate, wait, redirect or reject, and `AppendAdmission` carries it out. The fence and the
-gap counter turned out to store the same fact, the oldest refused batch of a producer on a connection. That is now `RefusalHistory`,
+gap counter turned out to store the same fact, the oldest refused batch of a producer on a connection. That is now `RejectionHistory`,
 which belongs to the connection. Connection IDs are gone, and one client can no longer fill a partition's table of gaps.
 
 The wait for a predecessor stayed, as one rule. It had cut refusals by new leaders from 28 to 2 in [seven faults](fault-latency.md).

@@ -12,6 +12,6 @@ That left one key that is repeated, because the generated decoder does not tell 
 
 Still open: keys that collide only modulo the table's size. The decoder does not let the reader size a table, so only the decoding timeout covers them.
 
-**Test.** `LargeRequestTest`: `refusesCollidingTopicNamesBeforeTheirTableGrows`, `refusesARepeatedTopicNameBeforeItsTableGrows`, `refusesARepeatedPartitionIndex`, `refusesARepeatedResourceName`, `refusesASettingThatOneResourceRepeats`, `acceptsOneSettingForManyResources`.
+**Test.** `LargeRequestTest`: `rejectsCollidingTopicNamesBeforeTheirTableGrows`, `rejectsARepeatedTopicNameBeforeItsTableGrows`, `rejectsARepeatedPartitionIndex`, `rejectsARepeatedResourceName`, `rejectsASettingThatOneResourceRepeats`, `acceptsOneSettingForManyResources`.
 
 **Cost.** A set of the strings while a worker decodes a request, and a second pass over large requests of those three APIs.

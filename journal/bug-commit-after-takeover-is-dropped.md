@@ -6,7 +6,7 @@
 
 **Cause.** The commit could be as old as its connection, so the previous owner's last commit counted as a later one.
 
-**Fix.** A SyncGroup proves that its client has received the JoinGroup response. `ConnectionSilence` makes that response's time a lower bound for all requests behind the SyncGroup.
+**Fix.** A SyncGroup proves that its client has received the JoinGroup response. `ConnectionIdleTime` makes that response's time a lower bound for all requests behind the SyncGroup.
 The previous generation's commits precede it. Such a commit is also no longer held. The same run lost 0 of 5.
 
 **Test.** `CommitOrderTest.storesTheOnlyCommitOfANewOwnerThatExitsWithoutWaiting` fails without the fix.

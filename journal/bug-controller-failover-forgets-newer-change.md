@@ -12,4 +12,4 @@
 
 **Cost.** Up to 11 bytes per entry. After an election, a request that is over 1 s older than an earlier term's change of another connection fails with the retriable `NOT_CONTROLLER`, even without a conflict. Below cluster version 3, the bug remains.
 
-**Test.** `DelayedAdminRequestTest.refusesRequestThatWasOvertakenBeforeAnElection` fails without the fix, and `electionFailsAPipelineOnlyAfterAChangeOfAnotherConnection` with the first one.
+**Test.** `DelayedAdminRequestTest.rejectsRequestThatWasOvertakenBeforeAnElection` fails without the fix, and `electionFailsAPipelineOnlyAfterAChangeOfAnotherConnection` with the first one.

@@ -6,7 +6,7 @@
 
 **Cause of the overwrite.** Only a later entry proves that an entry was committed. Without one, the decision looks like an uncommitted suffix, which Raft must discard.
 
-**Fix.** An admin change is answered only after a further entry, which records its commit, has committed too. The returning controller then [refuses the other history](bug-operator-10-remount-controllers-in-turn.md), and the operator chooses one. `DivergedHistoryTest.logProvesTheCommitOfAnAnsweredAdminRequest` shows the proof, and `LogSummaryTest` the refusal. A last entry that no admin client was told of, such as an election, is still overwritten; the brokers that applied it are refused and keep their data.
+**Fix.** An admin change is answered only after a further entry, which records its commit, has committed too. The returning controller then [refuses the other history](bug-operator-10-remount-controllers-in-turn.md), and the operator chooses one. `DivergedHistoryTest.logProvesTheCommitOfACompletedAdminRequest` shows the proof, and `LogSummaryTest` the refusal. A last entry that no admin client was told of, such as an election, is still overwritten; the brokers that applied it are refused and keep their data.
 
 **Cost.** One more sync of the quorum and one more metadata version per admin change. Concurrent changes share it.
 

@@ -6,6 +6,6 @@ A tester (a model) sent two deletions to a paused broker with librdkafka, which 
 
 **Fix.** The [rule for fenced brokers](bug-controller-2-delayed-admin-request.md) uses the time of the read, not of the dispatch, and reaches back over a period in which the socket was not read. A request's timeout also starts at the read.
 
-**Tests.** `DelayedAdminRequestTest.refusesRequestThatIsHandledOnlyAfterTheUnfencing` and `refusesRequestThatWaitedInAnUnreadSocketDuringTheFencing`, and `AdminTest.doesNotForwardARequestWhoseTimeoutEndedBehindAnEarlierOne`.
+**Tests.** `DelayedAdminRequestTest.rejectsRequestThatIsHandledOnlyAfterTheUnfencing` and `rejectsRequestThatWaitedInAnUnreadSocketDuringTheFencing`, and `AdminTest.doesNotForwardARequestWhoseTimeoutEndedBehindAnEarlierOne`.
 
 **Cost.** Pipelined admin requests share their time.

@@ -13,7 +13,7 @@ A pending deletion delays a search, but no longer changes the winner. Its broker
 
 **Tests.** These fail without the fix: `LogSearchTest.forcedElectionAfterARestartOfTheSearchWinnerDoesNotElectItsPrefix`, `forcedElectionWithoutTheSearchWinnerDoesNotElectItsPrefix`,
 `restartedSearchWinnerLeadsAgainAlthoughItsPrefixHasAHigherEpoch`, `forcedElectionDuringADeletionDoesNotElectThePrefix`, `brokerWithAPendingDeletionIsAwaited`,
-`RetainedLogTest.answerHasMarkersUntilTheLogFollowsTheSearchWinner` and `ClusterReportTest.logSearchThatWaitsForARunningBrokerSuggestsNoForcedElection`.
+`RetainedLogTest.replyHasMarkersUntilTheLogFollowsTheSearchWinner` and `ClusterReportTest.logSearchThatWaitsForARunningBrokerSuggestsNoForcedElection`.
 Both reproductions and the run with 80 partitions passed on real processes, once each. The model's `IS_NOT_HIGHER` allows the new election.
 
 **Cost.** An election that is forced before the winner has applied the deletion reverts it, like any forced election. The awaited brokers are one list for all searches,

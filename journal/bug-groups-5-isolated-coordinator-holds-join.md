@@ -4,7 +4,7 @@ A tester (a model) cut a coordinator off from the controller during a rebalance.
 
 **Cause.** Isolation refused only new requests.
 
-**Fix.** `ConfirmedAnswers` fails every held request with `NOT_COORDINATOR` once the partition's leadership is not confirmed. That includes a broker that never becomes isolated. The groups keep their state:
+**Fix.** `ConfirmedResponses` fails every held request with `NOT_COORDINATOR` once the partition's leadership is not confirmed. That includes a broker that never becomes isolated. The groups keep their state:
 rebuilding it in the same leader epoch would race with writes that are still in flight.
 
 **Test.** `ReplacedCoordinatorTest.failsAHeldJoinOnceItsLeadershipIsInDoubt`.

@@ -6,6 +6,6 @@ A tester (a model) stalled the link from a broker to the controller for 0.8 s. A
 
 **Fix.** A change counts from its decision, and the check runs immediately before the handler. With one version per resource, that starves nobody else.
 
-**Tests.** `DelayedAdminRequestTest.refusesRequestThatPassesADecidedChange` and `servesConcurrentChangesOfOneResource`.
+**Tests.** `DelayedAdminRequestTest.rejectsRequestThatPassesADecidedChange` and `servesConcurrentChangesOfOneResource`.
 
 **Cost.** Concurrent changes of one resource are resent, one winner per tick of 50 ms.

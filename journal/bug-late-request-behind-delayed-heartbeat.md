@@ -7,9 +7,9 @@ arrived, and 100 ms later the commit of 100 with the close. The group's offset w
 
 **Cause.** A request counted as sent after its connection's previous response. Clients pipeline, so the response to the delayed heartbeat made the old commit look new.
 
-**Fix.** In `ConnectionSilence`, reads keep the start of the silence until the close deadline of its first read. Commits, deletions, admin requests and DeleteRecords all take their origin from there.
+**Fix.** In `ConnectionIdleTime`, reads keep the start of the silence until the close deadline of its first read. Commits, deletions, admin requests and DeleteRecords all take their origin from there.
 
-**Tests.** `OffsetApisTest.dropsLateCommitBehindADelayedHeartbeat`, `OffsetQueryTest.retransmittedDeletionBehindAnAnsweredRequestHasNoEffect` and `ConnectionSilenceTest`.
+**Tests.** `OffsetApisTest.dropsLateCommitBehindADelayedHeartbeat`, `OffsetQueryTest.retransmittedDeletionBehindACompletedRequestHasNoEffect` and `ConnectionIdleTimeTest`.
 The tests' `WireClient` now uses that class instead of its own copy of the rule.
 
 **Cost.** In the first 500 ms after a silence, an admin request also conflicts with a change that its own connection has just made, and waits up to 500 ms.

@@ -8,6 +8,6 @@
 
 **Fix.** An unknown key is described by its position if it follows a secret setting or the file has stray PEM lines. A setting that is not secret is refused, without its value, if that holds a private key or the line of a secret setting. The warning about a repeated key skips PEM lines.
 
-**Test.** `NodeSecurityTest.refusesUnsafeSettingsWithoutPrintingSecrets`.
+**Test.** `NodeSecurityTest.rejectsUnsafeSettingsWithoutPrintingSecrets`.
 
 **Cost.** A misspelled name directly after a password is not printed; the suggestion still is.

@@ -8,6 +8,6 @@
 
 **Fix.** The first message is limited to 4,096 bytes and kept once as UTF-8; the nonce is limited to 256 characters. A request with over 2 KiB of strings and byte arrays is charged, and a string outside Latin-1 counts two bytes per character.
 
-**Test.** `SaslTest.refusesALongFirstScramMessageInsteadOfKeepingIt`.
+**Test.** `SaslTest.rejectsALongFirstScramMessageInsteadOfKeepingIt`.
 
 **Cost.** A client with a longer nonce cannot log in.

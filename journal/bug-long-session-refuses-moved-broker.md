@@ -6,6 +6,6 @@ A tester (a model) found it by reading.
 
 **Fix.** While the predecessor is silent, the answer is a retriable error that does not count.
 
-**Tests.** `BrokerStartupTest.doesNotCallSuccessorOfSilentBrokerADuplicate`.
+**Tests.** `BrokerStartupTest.doesNotCallSuccessorOfUnresponsiveBrokerADuplicate`.
 
 **Cost.** None known.

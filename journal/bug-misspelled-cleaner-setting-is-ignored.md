@@ -6,6 +6,6 @@
 
 **Fix.** The list names Kafka's seven other settings of that prefix.
 
-**Test.** A row of `NodeConfigTest.refusesWithTheCause` fails without the fix.
+**Test.** A row of `NodeConfigTest.rejectsWithTheCause` fails without the fix.
 
 **Cost.** A node with such a key no longer starts.

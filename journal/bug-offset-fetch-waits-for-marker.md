@@ -12,6 +12,6 @@ Still open: a leader with entries above its high watermark, as when brokers fail
 
 Not attempted: serving the groups that those entries do not change. That is safe, but needs a read above the high watermark, which `Partition` does not offer, and leaves the test's case open.
 
-**Test.** `FailoverTest`: `fetchesOffsetsAfterAnElectionWhileThePartitionRefusesWrites`, `replacedLeaderWithoutACommittedMarkerRefusesAFetch`, `servesNothingBeforeMarkerIsCommitted`. `fetchesOffsetsAboveTheKnownHighWatermarkWhileThePartitionRefusesWrites` is expected to fail.
+**Test.** `FailoverTest`: `fetchesOffsetsAfterAnElectionWhileThePartitionRejectsWrites`, `replacedLeaderWithoutACommittedMarkerRejectsAFetch`, `servesNothingBeforeMarkerIsCommitted`. `fetchesOffsetsAboveTheKnownHighWatermarkWhileThePartitionRejectsWrites` is expected to fail.
 
 **Cost.** None.

@@ -6,6 +6,6 @@ A tester (a model) moved two controllers, the second to the address of the first
 
 **Fix.** `ControllerStatus` names its sender, and `ControllerLocator` drops a link to the wrong one and tries the next address. That covers `cluster status` and the cluster clock. `ClusterVersionControl` now checks the node ID or incarnation too.
 
-**Tests.** `ControllerAddressTest`, `ClusterVersionTest.staysWhileAnUpgradedControllerAnswersAtTheAddressOfAnOldOne`.
+**Tests.** `ControllerAddressTest`, `ClusterVersionTest.staysWhileAnUpgradedControllerRespondsAtTheAddressOfAnOldOne`.
 
 **Cost.** None known. A controller of an earlier release is not checked.

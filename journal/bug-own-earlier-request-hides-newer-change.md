@@ -8,4 +8,4 @@
 
 **Cost.** One more table of up to 65,536 times on the active controller.
 
-**Test.** `DelayedAdminRequestTest.refusesPipelinedRequestAfterANewerChangeWithinItsPredecessorsArrivalInterval` fails without the fix.
+**Test.** `DelayedAdminRequestTest.rejectsPipelinedRequestAfterANewerChangeWithinItsPredecessorsArrivalInterval` fails without the fix.

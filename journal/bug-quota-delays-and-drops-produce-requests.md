@@ -10,6 +10,6 @@
 
 Only the bytes of closed connections count toward their half of the pool, and a connection that is admitted keeps all its requests.
 
-**Test.** `QuotaTest`: `newProducerConnectionIsAnsweredWithinItsRequestTimeout`, `overdueRequestsOfNewConnectionsShareTheRate`, `closedConnectionKeepsItsRequestsWhileOthersUseTheRequestMemory`, `closedConnectionsRetainHalfOfTheRequestMemory`.
+**Test.** `QuotaTest`: `newProducerConnectionIsCompletedWithinItsRequestTimeout`, `overdueRequestsOfNewConnectionsShareTheRate`, `closedConnectionKeepsItsRequestsWhileOthersUseTheRequestMemory`, `closedConnectionsRetainHalfOfTheRequestMemory`.
 
 **Cost.** Two limits remain. New connections that together send more than the rate still time out, because they must wait or exceed the quota. A producer with `acks=0` waits for nothing, so if it keeps sending more than its quota on new connections, a broker with finite memory must drop requests or exceed the quota.

@@ -8,6 +8,6 @@
 
 **Fix.** That is certain only until the throttled response is written. A later request is exempt if the mute is below a quarter of the request timeout, or if it is among the first five and the connection has pipelined Produce requests. The longest send of the tester's case now took 9 s. Ending the exemption with the response was rejected, because requests in transit would wait in the socket again.
 
-**Tests.** `QuotaTest`: `producerThatIgnoresTheThrottleTimeIsAnsweredWithinItsRequestTimeout`, `dispatchesRequestsInFlightThatArriveAfterTheThrottledResponse`.
+**Tests.** `QuotaTest`: `producerThatIgnoresTheThrottleTimeIsCompletedWithinItsRequestTimeout`, `dispatchesRequestsInFlightThatArriveAfterTheThrottledResponse`.
 
 **Cost.** In a mute of over 7.5 s at default timeouts, a request in transit waits in the socket if it is the sixth or later, or if the connection's requests have never overlapped at the broker. By reading, it can then be [overtaken](bug-delayed-batch-is-overtaken.md) in a handover.

@@ -8,7 +8,7 @@
 
 At first a new leader lacked the entry. Now the streams copy it to the followers ahead of the later batches, and a new leader keeps the entries whose batches its log has received. They are only in memory, so a restart of all replicas loses them. `DUPLICATE_SEQUENCE_NUMBER` was not used because it [acknowledges unverified content](append-admission.md).
 
-**Tests.** `LateRetryTest.deletedBatchKeepsItsResultAfterNewBatchesFollowedItsRetry`, `deletedBatchKeepsItsResultOnANewLeaderAfterNewBatchesFollowedItsRetry`, `lastRetryReachesARestartedReplicaThroughAnotherLeader` and `LastRetriesTest`. `otherRecordsAtTheSequenceOfARetriedBatchAreRefused` guards the fix, and also passes without it.
+**Tests.** `LateRetryTest.deletedBatchKeepsItsResultAfterNewBatchesFollowedItsRetry`, `deletedBatchKeepsItsResultOnANewLeaderAfterNewBatchesFollowedItsRetry`, `lastRetryReachesARestartedReplicaThroughAnotherLeader` and `LastRetriesTest`. `otherRecordsAtTheSequenceOfARetriedBatchAreRejected` guards the fix, and also passes without it.
 
 **Cost.** One more checksum per retry, and up to 1,024 entries per replica.
 

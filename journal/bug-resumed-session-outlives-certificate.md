@@ -8,6 +8,6 @@
 
 **Fix.** `TlsAcceptor` checks the expiry of the peer's certificate after every handshake.
 
-**Test.** `TlsTransportTest.refusesAnExpiredCertificateThatTheHandshakeDidNotCheck`. It reaches the check with a directly trusted certificate, which needs no wait for an expiry.
+**Test.** `TlsTransportTest.rejectsAnExpiredCertificateThatTheHandshakeDidNotCheck`. It reaches the check with a directly trusted certificate, which needs no wait for an expiry.
 
 **Cost.** An expired certificate that is itself in the trust store is now refused too.

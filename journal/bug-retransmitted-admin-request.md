@@ -16,4 +16,4 @@ the broker repeats the request with its current version only after 500 ms, or th
 **Cost.** Up to 500 ms for DeleteRecords, and for a change on a connection that was silent during another change of its resource, a fencing or a controller election.
 
 **Still open.** A close that is later than that, or a client that stays connected after its timeout: `dropsRetransmittedRequestWhoseCloseIsLostForASecond`.
-Until that close, the broker's input equals that of `acceptsRequestOfASilentConnectionThatStaysOpen`, which must succeed. A longer wait only moves the limit, and the kernel's receive time follows the network's delay.
+Until that close, the broker's input equals that of `acceptsRequestOfAnIdleConnectionThatStaysOpen`, which must succeed. A longer wait only moves the limit, and the kernel's receive time follows the network's delay.

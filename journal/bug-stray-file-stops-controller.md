@@ -6,6 +6,6 @@
 
 **Fix.** The controller refuses to start, names the file and changes nothing.
 
-**Test.** `LogRecoveryTest.refusesACopyOfTheOpenSegmentByName` fails without the fix.
+**Test.** `LogRecoveryTest.rejectsACopyOfTheOpenSegmentByName` fails without the fix.
 
 **Cost.** None.

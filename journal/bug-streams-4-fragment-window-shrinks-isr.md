@@ -8,7 +8,7 @@ Once the last fragment was written, the responses to all unacknowledged fragment
 
 **Fix.** A transfer lasts until the follower answers a later message, and gives one delay sample. Meanwhile the lag timeout is multiplied by the ratio of the windows, unless the follower is silent.
 
-**Tests.** `BatchFragmentTest.waitForTheFragmentWindowDoesNotShrinkTheIsr` and `batchGivesOneDelaySample` fail without the fix. `transferDoesNotDelayTheRemovalOfASilentFollower` checks the exception.
+**Tests.** `BatchFragmentTest.waitForTheFragmentWindowDoesNotShrinkTheIsr` and `batchGivesOneDelaySample` fail without the fix. `transferDoesNotDelayTheRemovalOfAnUnresponsiveFollower` checks the exception.
 On real processes, neither workload shrank an ISR or moved a leader (1 run each).
 
 **Cost.** During a transfer, a follower that lags but responds is removed up to 4 times later, after at most 5 s.

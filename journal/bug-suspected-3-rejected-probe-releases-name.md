@@ -7,6 +7,6 @@ A tester (a model) separated a whole ISR with a rejecting firewall, and deleted 
 **Fix.** No probe releases a name. A member of each ISR must apply the deletion, which a restart does, or be unregistered. The distinction between certain and
 uncertain probes is gone, with the retry that served it. A refusal still fences at once, which is safe for a running broker.
 
-**Test.** `TopicRecreationTest.refusedProbeDoesNotReleaseTheNameButARestartDoes`. It replaces a test that required the wrong behavior.
+**Test.** `TopicRecreationTest.rejectedProbeDoesNotReleaseTheNameButARestartDoes`. It replaces a test that required the wrong behavior.
 
 **Cost.** While any broker is down, a recreation waits 1.5 s. If a whole ISR is down, as with one replica on a stopped broker, it is refused until a member returns or is unregistered.

@@ -8,6 +8,6 @@
 
 **Fix.** The time runs from the first moment with enough intact answers. Each answer says for how long its broker has been answering, which carries the time across a controller change.
 
-**Test.** `RecoveryElectionTest.brokerRestartDoesNotRestartConfiguredTimeout` and `controllerChangeDoesNotRestartConfiguredTimeout`. `RecoveryWaitIT.configuredTimeoutExpiresAlthoughAnAnsweringBrokerKeepsRestarting` runs on real processes. They set `recovery.election.wait.ms`, and replace a script that assumed it by default.
+**Test.** `RecoveryElectionTest.brokerRestartDoesNotRestartConfiguredTimeout` and `controllerChangeDoesNotRestartConfiguredTimeout`. `RecoveryWaitIT.configuredTimeoutExpiresAlthoughARespondingBrokerKeepsRestarting` runs on real processes. They set `recovery.election.wait.ms`, and replace a script that assumed it by default.
 
 **Cost.** None. The time still restarts if the controller changes and an answering broker restarts too.

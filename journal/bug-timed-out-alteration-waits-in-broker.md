@@ -15,7 +15,7 @@ The times end with the term. A change is acknowledged only after the older reque
 
 **Rejected.** Freezing the request's version at its read fails every request that waits through an election or a fencing, and librdkafka does not retry. If the older request arrives first, it also fails the newer one.
 
-**Tests.** `DelayedAdminRequestTest.newerOfTwoRequestsThatWaitedForAPausedControllerStaysInEffect` and `refusesRequestOfAConnectedClientThatANewerRequestHasOvertaken`, and a mutation.
+**Tests.** `DelayedAdminRequestTest.newerOfTwoRequestsThatWaitedForAPausedControllerStaysInEffect` and `rejectsRequestOfAConnectedClientThatANewerRequestHasOvertaken`, and a mutation.
 
 **Cost.** The request has a new optional field, which release 0.2.0 ignores. A request whose client still waits also fails if a newer one overtakes it by 1 s; the Java client retries.
 The time in a paused controller's socket is not in the age, so a request from there can count as newer than it is and fail a later one.
@@ -26,5 +26,5 @@ With a timeout of 0.4 s and a pause of 0.6 s, the newer value stayed in 8 of 8 r
 
 **Failed attempt.** A limit of 100 ms protected settings, groups and records in those runs. But it failed 18 of 312 alterations of two waiting clients in eight pauses, and librdkafka does not retry them.
 
-**Left.** Other requests, and alterations that overlap only in part, keep the limit of 1 s. `refusesRequestOfAConnectedClientWithATimeoutBelowASecond` now shows that with a reassignment.
+**Left.** Other requests, and alterations that overlap only in part, keep the limit of 1 s. `rejectsRequestOfAConnectedClientWithATimeoutBelowASecond` now shows that with a reassignment.
 A DeleteGroups with a timeout of 0.4 s erased a later commit in 27 of 48 groups.

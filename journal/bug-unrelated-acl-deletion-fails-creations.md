@@ -8,7 +8,7 @@
 
 **Fix.** `AclChangeHistory` keeps recent ACLs and filters. An overtaken creation or deletion fails only if a filter matches an ACL. All 300 creations now succeed on real processes.
 
-**Tests.** `DelayedAdminRequestTest.newerAcl*` fail without the fix. `refusesAclCreationAfterTheEvictionOfANewerFilter` checks the memory bound's effect.
+**Tests.** `DelayedAdminRequestTest.newerAcl*` fail without the fix. `rejectsAclCreationAfterTheEvictionOfANewerFilter` checks the memory bound's effect.
 
 **Cost.** The controller keeps about a million characters each of ACLs and filters. An evicted element matches every older request.
 The version check still treats all ACLs as one resource, which costs only a resend.

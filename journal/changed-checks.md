@@ -202,7 +202,7 @@ Covers these four files only.
 Testers (models) who did not write these changes read them.
 
 - `MemberHistoryTest` is as strict. `MembershipApisTest` no longer requires a listing to succeed immediately after a move; `ListingCoverageTest` requires it after 2.1 s.
-- `WireClient` is slightly less strict: it uses `ConnectionSilence`, so only `ConnectionSilenceTest` checks that class independently.
+- `WireClient` is slightly less strict: it uses `ConnectionIdleTime`, so only `ConnectionIdleTimeTest` checks that class independently.
 - Not reviewed: the required probe `range_repaired` became `range_fetched` at the same code location, and `largeBatchOfAHigherLevelDoesNotGrow` is [expected to fail](bug-compaction-inflates-batches.md).
 
 ## Listings from the coordinators

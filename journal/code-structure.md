@@ -30,7 +30,7 @@ changed tests and the largest classes, and ran scans for cycles, duplicates and 
 | One start offset for "deleted" and "not held"; fillers, placeholders and repair in place | Fixed. `ExtentMap` and one replacement serve repair, backfill and compaction. Placeholders remain for version 1, and 14 files name them |
 | Shared WAL files cost much structure | Unchanged, and compressed blocks are a third kind of record in a segment |
 | The Kafka front end and group membership were outside the simulator | Fixed. Ratis, sockets and security still are |
-| Five admission stages that depended on each other | One decision in `AdmissionRules`. The package has about 1,100 lines, because forwarding and the search for stored batches are new. The 50 ms and 2 s heuristics remain, in `RefusalHistory` |
+| Five admission stages that depended on each other | One decision in `AdmissionRules`. The package has about 1,100 lines, because forwarding and the search for stored batches are new. The 50 ms and 2 s heuristics remain, in `RejectionHistory` |
 | Five limiters on a catch-up byte, and nine copies of rate arithmetic | One `BackgroundBudget` with metrics, and one `TokenBucket`. `HandoverPacer` remains |
 | `bench` in the product; `replication` depended on Ratis's module | Fixed |
 | Class cycles of 10 in `storage/log` and 9 in `replication/leader` | Both packages have none |
@@ -74,7 +74,7 @@ literal ones in tests are fixtures of up to 20 lines.
 | `Repair*` classes that also serve backfill and readers | `RangeService`, `RangeRequest`, `RangeResponse`, `RangeClient`, `RangePeers`, `RangeFetcher` |
 | A cycle of 8 classes in `kafka/network` | None. `ClientConnection` holds the shared state, and `ConnectionHandler` reads and dispatches. `InFlightRequest` lost `Responder` and `QueuedResponse`. That adds two small objects per request; the cost was not measured |
 | Cycles in `replication/admission` (4) and `groups/membership` (8) | At most 2 classes remain in each |
-| Four copies of the period that doubles | `RelapseBackoff`. The limits stay with their owners. A directory's relapse window now starts at its recovery, not at the earliest time of it |
+| Four copies of the period that doubles | `FlappingBackoff`. The limits stay with their owners. A directory's relapse window now starts at its recovery, not at the earliest time of it |
 | Two users' test runs selected the same port | A reservation is a bound UDP socket, which needs no shared file |
 
 Counting producer rows at each append added one field to `ShardResources`, and with it a cycle of 13 classes to `storage/log`. No test

@@ -85,8 +85,8 @@ but their share of the latency was not isolated, and per-thread CPU was not samp
 |---|---|---|
 | Default, without the cache | 143, against 0 to 8 in other seconds | About 90 failed type speculations, which `PerMethodTrapLimit=0` does not prevent |
 | A, without the cache | 37 | Mostly `unloaded` and `uninitialized` |
-| A | 45 | The same: `RefusalHistory.recordAcceptance`, `PartitionInfo.getReleasableReplicas`, `RangeTracker.listAbsentRanges` |
-| A and C | 7 | `uninitialized`, in `IntakePolicy.shouldFollow` and `PendingAppends.failExpired` |
+| A | 45 | The same: `RejectionHistory.recordAcceptance`, `PartitionInfo.getReleasableReplicas`, `RangeTracker.listAbsentRanges` |
+| A and C | 7 | `uninitialized`, in `FollowerFlowControl.shouldFollow` and `PendingAppends.failExpired` |
 
 - B separates the two costs. In its three uncontended runs, the second of the handovers had a p99 of 36 to 38 ms over all partitions, and the
   second of the substitutes 87 to 94. So starting all substitutes at once costs more than the handovers. Growing steps are untested.

@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.runflat</groupId>
     <artifactId>runflat</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
 
   <artifactId>runflat-replication</artifactId>
@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.runflat</groupId>
-      <artifactId>runflat-controller-client</artifactId>
+      <artifactId>runflat-lifecycle</artifactId>
     </dependency>
     <dependency>
       <groupId>org.agrona</groupId>

@@ -18,7 +18,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-/** The training run of {@code runflat create-aot-cache}. The launcher records it, and builds the cache from the record. */
+/**
+ * The training run of {@code runflat create-aot-cache}. The launcher records it, and builds the cache from the record.
+ */
 @Command(
         name = AotCacheCommand.NAME,
         description = "Create the JVM's ahead-of-time cache, with which nodes start and warm up faster.")
@@ -45,7 +47,9 @@ final class AotCacheCommand implements Callable<Integer> {
             description = "Show this help and exit.")
     boolean isHelpRequested;
 
-    /** Runs this command later in another process of the lowest priority, if the cache is missing. Blocks until it ends. */
+    /**
+     * Runs this command later in another process of the lowest priority, if the cache is missing. Blocks until it ends.
+     */
     static void createMissingCache(Machine machine) throws InterruptedException {
         String launcher = System.getProperty(CREATOR_PROPERTY);
         if (launcher == null) {

@@ -42,8 +42,9 @@ public final class ClusterClock {
     private final StepHistory steps = new StepHistory(Long.MAX_VALUE);
 
     /**
-     * The steps by which a quorum has passed any node's earlier write times, also before the first vote of this process. Each
-     * protects only the write times near its own offset, so it does not replace a step with another offset.
+     * The steps by which a quorum has passed any node's earlier write times, also before the first vote of this
+     * process. Each protects only the write times near its own offset, so it does not replace a step with another
+     * offset.
      */
     private final StepHistory quorumSteps = new StepHistory(READING_TIMEOUT_MS);
 
@@ -66,7 +67,10 @@ public final class ClusterClock {
 
     private long totalStepMs;
 
-    /** The lowest upper bound since a quorum last passed it. A node that started meanwhile may have stamped writes with it. */
+    /**
+     * The lowest upper bound since a quorum last passed it. A node that started meanwhile may have stamped writes with
+     * it.
+     */
     private long lowestUpperOffsetMs = Long.MAX_VALUE;
 
     /** A vote needs {@code minClockCount} clocks, including the local one. */
@@ -82,16 +86,18 @@ public final class ClusterClock {
         return local;
     }
 
-    /** Adds the wall-clock time with which {@code node} answered a request that was sent at {@code requestTimeNanos}. */
+    /**
+     * Adds the wall-clock time with which {@code node} answered a request that was sent at {@code requestTimeNanos}.
+     */
     public synchronized void addReading(String node, long wallClockMs, long requestTimeNanos) {
         readings.put(
                 node, new Reading(wallClockMs, Math.floorDiv(requestTimeNanos, 1_000_000), clock.getMonotonicMs()));
     }
 
     /**
-     * Adds the result of {@link #listSteps} with which {@code node} answered a request that was sent at {@code
-     * requestTimeNanos}. A step from before this process's first vote looks like downtime. It is adopted once two nodes
-     * report it, or one if a vote needs only one other clock.
+     * Adds the result of {@link #listSteps} with which {@code node} answered a request that was sent at
+     * {@code requestTimeNanos}. A step from before this process's first vote looks like downtime. It is adopted once
+     * two nodes report it, or one if a vote needs only one other clock.
      */
     public synchronized void addSteps(String node, @Nullable List<ClockStep> nodeSteps, long requestTimeNanos) {
         reportedSteps.remove(node);
@@ -170,8 +176,8 @@ public final class ClusterClock {
     }
 
     /**
-     * Returns whether {@code writeTimeMs} may be from before a step, and is younger than {@code retentionMs} without it.
-     * Such a write has not expired, whatever {@link #getExpirationCutoffMs} returns.
+     * Returns whether {@code writeTimeMs} may be from before a step, and is younger than {@code retentionMs} without
+     * it. Such a write has not expired, whatever {@link #getExpirationCutoffMs} returns.
      */
     public synchronized boolean isRetainedBeforeStep(long writeTimeMs, long retentionMs) {
         long nowMs = clock.getMonotonicMs();

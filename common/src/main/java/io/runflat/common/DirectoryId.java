@@ -8,7 +8,9 @@ public record DirectoryId(long value) {
     /** Recorded for a replica that was never in the ISR. */
     public static final DirectoryId NONE = new DirectoryId(0);
 
-    /** Recorded for a replica that was in the ISR but must be admitted again to count as intact. No directory has it. */
+    /**
+     * Recorded for a replica that was in the ISR but must be admitted again to count as intact. No directory has it.
+     */
     public static final DirectoryId REVOKED = new DirectoryId(-1);
 
     public static DirectoryId generate(RandomGenerator random) {

@@ -3,8 +3,8 @@ package io.runflat.common;
 import java.util.LinkedHashMap;
 
 /**
- * An upper bound of the latest time recorded for each key, in bounded memory. The bound is exact until keys have the same hash
- * code or a key is evicted. Not thread-safe.
+ * An upper bound of the latest time recorded for each key, in bounded memory. The bound is exact until keys have the
+ * same hash code or a key is evicted. Not thread-safe.
  */
 public final class LatestTimes {
     private final int maxKeyCount;

@@ -3,7 +3,8 @@ package io.runflat.common;
 public record PartitionId(TopicId topicId, int index) implements Comparable<PartitionId> {
     /**
      * Returns the shard that owns this partition on a broker with {@code shardCount} shards. Peers compute it for each
-     * other, so it is part of the replication protocol. The multiplicative hash decorrelates it from round-robin placement.
+     * other, so it is part of the replication protocol. The multiplicative hash decorrelates it from round-robin
+     * placement.
      */
     public int getShardIndex(int shardCount) {
         long fraction = ((topicId.low() + index) * 0x9E3779B97F4A7C15L) >>> 32;

@@ -108,7 +108,9 @@ public final class RecordBatches {
         buffer.setInt(index + CHECKSUM, computeChecksum(buffer, index));
     }
 
-    /** Adapts the header to the records that follow it up to the writer index of {@code batch}. Keeps the offset range. */
+    /**
+     * Adapts the header to the records that follow it up to the writer index of {@code batch}. Keeps the offset range.
+     */
     public static void setRecords(ByteBuf batch, int recordCount, long maxTimestamp) {
         batch.setInt(LENGTH, batch.writerIndex() - LEADER_EPOCH).setInt(RECORD_COUNT, recordCount);
         setAttributesAndMaxTimestamp(batch, 0, getAttributes(batch, 0), maxTimestamp);

@@ -2,7 +2,10 @@ package io.runflat.common;
 
 import java.util.concurrent.TimeUnit;
 
-/** Bounds how long input has waited in the sockets of an event loop that was paused, starved or busy. Owned by that loop. */
+/**
+ * Bounds how long input has waited in the sockets of an event loop that was paused, starved or busy. Owned by that
+ * loop.
+ */
 public final class SocketPollTracker implements AutoCloseable {
     private static final long INTERVAL_MS = 25;
 
@@ -21,7 +24,10 @@ public final class SocketPollTracker implements AutoCloseable {
         this.task = loop.schedulePeriodic(INTERVAL_MS, this::recordNextPoll);
     }
 
-    /** Returns an upper bound of the wait of the input that the loop reads at {@code nowNanos}, or 0 if it is below the resolution. */
+    /**
+     * Returns an upper bound of the wait of the input that the loop reads at {@code nowNanos}, or 0 if it is below the
+     * resolution.
+     */
     public long getReadDelayNanos(long nowNanos) {
         long delayNanos = nowNanos - polledTimeNanos;
         return delayNanos > RESOLUTION_NANOS ? delayNanos : 0;

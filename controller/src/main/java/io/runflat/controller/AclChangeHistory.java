@@ -7,7 +7,8 @@ import java.util.Queue;
 import java.util.function.Predicate;
 
 /**
- * The ACLs of recent creations, or the filters of recent deletions, in bounded memory. An evicted element matches every request.
+ * The ACLs of recent creations, or the filters of recent deletions, in bounded memory. An evicted element matches every
+ * request.
  *
  * @param <E> an ACL or a filter
  */
@@ -34,7 +35,10 @@ final class AclChangeHistory<E> {
         }
     }
 
-    /** Returns whether another connection may have requested a matching change after the timeout of the request of {@code stamp}. */
+    /**
+     * Returns whether another connection may have requested a matching change after the timeout of the request of
+     * {@code stamp}.
+     */
     boolean hasNewerChange(RequestStamp stamp, Predicate<E> matchesElement) {
         return stamp.mayHaveTimedOutBefore(maxEvictedStartMs)
                 || changes.stream()

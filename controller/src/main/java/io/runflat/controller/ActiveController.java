@@ -3,6 +3,29 @@ package io.runflat.controller;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.ScheduledTask;
+import io.runflat.control.log.MetadataWriter;
+import io.runflat.control.protocol.AllocateProducerIdsRequest;
+import io.runflat.control.protocol.AlterBrokerConfigsRequest;
+import io.runflat.control.protocol.AlterCredentialsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest;
+import io.runflat.control.protocol.AlterQuotasRequest;
+import io.runflat.control.protocol.AlterReassignmentsRequest;
+import io.runflat.control.protocol.AlterTopicConfigsRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.ControllerServices;
+import io.runflat.control.protocol.CreateAclsRequest;
+import io.runflat.control.protocol.CreatePartitionsRequest;
+import io.runflat.control.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.DeleteAclsRequest;
+import io.runflat.control.protocol.DeleteTopicsRequest;
+import io.runflat.control.protocol.DescribeQuorumRequest;
+import io.runflat.control.protocol.ElectLeadersRequest;
+import io.runflat.control.protocol.Heartbeat;
+import io.runflat.control.protocol.Outcome;
+import io.runflat.control.protocol.RegisterBrokerRequest;
+import io.runflat.control.protocol.ReportPositionsRequest;
+import io.runflat.control.protocol.UnregisterBrokerRequest;
 import io.runflat.controller.admin.BrokerConfigControl;
 import io.runflat.controller.admin.SecurityControl;
 import io.runflat.controller.admin.TopicConfigControl;
@@ -12,38 +35,15 @@ import io.runflat.controller.broker.BrokerControl;
 import io.runflat.controller.broker.BrokerProber;
 import io.runflat.controller.broker.BrokerRegistrations;
 import io.runflat.controller.broker.ClusterVersionControl;
-import io.runflat.controller.log.MetadataWriter;
 import io.runflat.controller.partition.IsrProposals;
 import io.runflat.controller.partition.PartitionControl;
 import io.runflat.controller.partition.PreferredElections;
 import io.runflat.controller.partition.Reassignments;
 import io.runflat.controller.partition.RecoveryElections;
-import io.runflat.controller.protocol.AllocateProducerIdsRequest;
-import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
-import io.runflat.controller.protocol.AlterCredentialsRequest;
-import io.runflat.controller.protocol.AlterPartitionsRequest;
-import io.runflat.controller.protocol.AlterQuotasRequest;
-import io.runflat.controller.protocol.AlterReassignmentsRequest;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerRequest;
-import io.runflat.controller.protocol.ControllerServices;
-import io.runflat.controller.protocol.CreateAclsRequest;
-import io.runflat.controller.protocol.CreatePartitionsRequest;
-import io.runflat.controller.protocol.CreateTopicsRequest;
-import io.runflat.controller.protocol.DeleteAclsRequest;
-import io.runflat.controller.protocol.DeleteTopicsRequest;
-import io.runflat.controller.protocol.DescribeQuorumRequest;
-import io.runflat.controller.protocol.ElectLeadersRequest;
-import io.runflat.controller.protocol.Heartbeat;
-import io.runflat.controller.protocol.Outcome;
-import io.runflat.controller.protocol.RegisterBrokerRequest;
-import io.runflat.controller.protocol.ReportPositionsRequest;
-import io.runflat.controller.protocol.UnregisterBrokerRequest;
-import io.runflat.controller.service.Responder;
+import io.runflat.controller.service.ControllerResponder;
 import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.controller.validation.EpochChecks;
-import io.runflat.controller.validation.RefusalException;
+import io.runflat.controller.validation.RejectionException;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
@@ -56,8 +56,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the decisions of one term. Each request or timeout is validated completely and then becomes records; a refusal
- * writes nothing. Whatever is not in the metadata (sessions, recovery answers, timers) ends with the term.
+ * Makes the decisions of one term. Each request or timeout is validated completely and then becomes records; a
+ * rejection writes nothing. Whatever is not in the metadata (sessions, recovery answers, timers) ends with the term.
  */
 final class ActiveController {
     private static final long TICK_MS = 50;
@@ -178,15 +178,17 @@ final class ActiveController {
         return isSessionRenewed;
     }
 
-    void handleRefusedBroker(int brokerId) {
-        recoveries.addRefusedBroker(brokerId);
+    void handleRejectedBroker(int brokerId) {
+        recoveries.addRejectedBroker(brokerId);
     }
 
     void handleDisconnect(int brokerId) {
         brokers.probeBroker(brokerId);
     }
 
-    /** Timeouts count only the time during which this loop ran: after a pause, the brokers' messages are still unread. */
+    /**
+     * Timeouts count only the time during which this loop ran: after a pause, the brokers' messages are still unread.
+     */
     private void handleTick() {
         long nowMs = loop.getClock().getMonotonicMs();
         long elapsedMs = Math.min(nowMs - lastTickMs, 2 * TICK_MS);
@@ -202,7 +204,7 @@ final class ActiveController {
         responses.advanceTime(elapsedMs);
     }
 
-    void handleRequest(ControllerRequest<?> body, RequestStamp stamp, Responder responder) {
+    void handleRequest(ControllerRequest<?> body, RequestStamp stamp, ControllerResponder responder) {
         ControllerError error = responses.isFull()
                 ? ControllerError.THROTTLING_QUOTA_EXCEEDED
                 : EpochChecks.checkSenderIsNotAhead(state, body);
@@ -251,14 +253,14 @@ final class ActiveController {
     }
 
     private <R, Q extends ControllerRequest<R>> void serveRequest(
-            Q request, Function<Q, R> handler, Responder responder) {
+            Q request, Function<Q, R> handler, ControllerResponder responder) {
         long recordCount = writer.getRecordCount();
         byte[] body = ControllerServices.getResponseCodec(request).encode(handler.apply(request));
         responses.sendAfterCommit(responder, body, writer.getRecordCount() > recordCount);
     }
 
     private <R, Q extends ControllerRequest<R>> void serveAdminRequest(
-            Q request, RequestStamp stamp, Function<Q, R> handler, Responder responder) {
+            Q request, RequestStamp stamp, Function<Q, R> handler, ControllerResponder responder) {
         serveAwaitedRequest(
                 request,
                 stamp,
@@ -270,14 +272,15 @@ final class ActiveController {
     }
 
     /**
-     * A request whose sender knew neither a later change of its resources nor a later fencing may be one that its client has
-     * abandoned. A sender whose client still waits sends it again. A client can also time out and stay connected, so a request
-     * that a newer one has overtaken fails, unless it need not write. The response waits for the brokers, because the client's next request may go to any of them.
+     * A request whose sender knew neither a later change of its resources nor a later fencing may be one that its
+     * client has abandoned. A sender whose client still waits sends it again. A client can also time out and stay
+     * connected, so a request that a newer one has overtaken fails, unless it need not write. The response waits for
+     * the brokers, because the client's next request may go to any of them.
      *
      * @param handler applies the request. The supplier that it returns gives null until the result is known
      */
     private <R, Q extends ControllerRequest<R>> void serveAwaitedRequest(
-            Q request, RequestStamp stamp, Function<Q, Supplier<@Nullable R>> handler, Responder responder) {
+            Q request, RequestStamp stamp, Function<Q, Supplier<@Nullable R>> handler, ControllerResponder responder) {
         adminQueue.submitRequest(
                 () -> {
                     if (responses.isFullForAdminRequests()) {
@@ -325,7 +328,7 @@ final class ActiveController {
 
     /** For an admin request that can add metadata or replicas. */
     private <R, Q extends ControllerRequest<R>> void serveGrowthRequest(
-            Q request, RequestStamp stamp, BiFunction<Q, ClusterCapacity, R> handler, Responder responder) {
+            Q request, RequestStamp stamp, BiFunction<Q, ClusterCapacity, R> handler, ControllerResponder responder) {
         serveAdminRequest(
                 request, stamp, _ -> handler.apply(request, new ClusterCapacity(state, config.heapBytes())), responder);
     }
@@ -370,8 +373,8 @@ final class ActiveController {
                 case PREFERRED -> preferredElections.electPreferredLeader(target, request.dryRun());
                 case FORCED -> recoveries.forceElection(target, request.dryRun());
             };
-        } catch (RefusalException refusal) {
-            return ElectLeadersRequest.Result.createRefusal(refusal.getOutcome());
+        } catch (RejectionException rejection) {
+            return ElectLeadersRequest.Result.createRejection(rejection.getOutcome());
         }
     }
 

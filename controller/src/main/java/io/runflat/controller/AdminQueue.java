@@ -2,16 +2,16 @@ package io.runflat.controller;
 
 import io.runflat.common.EventLoop;
 import io.runflat.common.TokenBucket;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.service.Responder;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.controller.service.ControllerResponder;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the requests that clients cause in arrival order and in at most half of the loop's time, so that heartbeats and ISR
- * changes pass them.
+ * Runs the requests that clients cause in arrival order and in at most half of the loop's time, so that heartbeats and
+ * ISR changes pass them.
  */
 final class AdminQueue {
     private static final Logger LOG = LoggerFactory.getLogger(AdminQueue.class);
@@ -19,7 +19,7 @@ final class AdminQueue {
     private static final double BUSY_NANOS_PER_SECOND = 0.5e9;
     private static final double BURST_NANOS = 10e6;
 
-    private record Request(Runnable handler, Responder responder) {}
+    private record Request(Runnable handler, ControllerResponder responder) {}
 
     private final EventLoop loop;
     private final LongSupplier recordCount;
@@ -35,7 +35,7 @@ final class AdminQueue {
     }
 
     /** {@code handler} answers {@code responder}. */
-    void submitRequest(Runnable handler, Responder responder) {
+    void submitRequest(Runnable handler, ControllerResponder responder) {
         if (requests.size() >= MAX_REQUEST_COUNT) {
             responder.sendFailure(ControllerError.THROTTLING_QUOTA_EXCEEDED);
             return;

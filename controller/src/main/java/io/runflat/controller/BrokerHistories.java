@@ -1,9 +1,9 @@
 package io.runflat.controller;
 
 import io.runflat.common.Clock;
-import io.runflat.controller.log.MetadataWriter;
-import io.runflat.controller.log.VersionStamp;
-import io.runflat.controller.protocol.Heartbeat;
+import io.runflat.control.log.MetadataWriter;
+import io.runflat.control.log.VersionStamp;
+import io.runflat.control.protocol.Heartbeat;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
 import java.util.List;
@@ -26,7 +26,9 @@ final class BrokerHistories {
         this.clock = clock;
     }
 
-    /** Returns whether the sender of {@code heartbeat} has applied an entry that is not in the log of {@code writer}. */
+    /**
+     * Returns whether the sender of {@code heartbeat} has applied an entry that is not in the log of {@code writer}.
+     */
     static boolean hasMissingEntries(Heartbeat heartbeat, MetadataWriter writer) {
         return heartbeat.knownVersion() > writer.getAppendedVersion()
                 || (heartbeat.history() != null
@@ -43,9 +45,10 @@ final class BrokerHistories {
     }
 
     /**
-     * Returns why the leader must not decide, or null. It must not while a broker that it regards as unfenced reports an
-     * entry that it lacks: it would give that broker's partitions to replicas that may be behind. Below cluster version 3,
-     * any higher version stops it for good, since nobody could tell the versions that it would repeat from the lost ones.
+     * Returns why the leader must not decide, or null. It must not while a broker that it regards as unfenced reports
+     * an entry that it lacks: it would give that broker's partitions to replicas that may be behind. Below cluster
+     * version 3, any higher version stops it for good, since nobody could tell the versions that it would repeat from
+     * the lost ones.
      */
     @Nullable
     String findStopReason(MetadataWriter writer) {

@@ -4,20 +4,20 @@ import io.runflat.common.ClusterClock;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.log.CommittedMetadata;
-import io.runflat.controller.log.MetadataLog;
-import io.runflat.controller.log.MetadataLog.Position;
-import io.runflat.controller.log.MetadataWriter;
-import io.runflat.controller.log.VersionStamp;
-import io.runflat.controller.protocol.ClientMessage;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerStatus;
-import io.runflat.controller.protocol.ControllerStatus.HistoryRefusal;
-import io.runflat.controller.protocol.Heartbeat;
+import io.runflat.control.log.CommittedMetadata;
+import io.runflat.control.log.MetadataLog;
+import io.runflat.control.log.MetadataLog.Position;
+import io.runflat.control.log.MetadataWriter;
+import io.runflat.control.log.VersionStamp;
+import io.runflat.control.protocol.ClientMessage;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerStatus;
+import io.runflat.control.protocol.ControllerStatus.HistoryRejection;
+import io.runflat.control.protocol.Heartbeat;
+import io.runflat.controller.service.ControllerResponder;
 import io.runflat.controller.service.HeartbeatService;
 import io.runflat.controller.service.MetadataFeed;
 import io.runflat.controller.service.RequestService;
-import io.runflat.controller.service.Responder;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.MetadataState;
 import io.runflat.transport.Transport;
@@ -61,7 +61,9 @@ public final class Controller {
     private boolean closed;
     private volatile ControllerStatus status;
 
-    /** {@code onFatalError} gets a message for the operator, on {@code loop}, after the controller has closed itself. */
+    /**
+     * {@code onFatalError} gets a message for the operator, on {@code loop}, after the controller has closed itself.
+     */
     public Controller(
             ControllerConfig config,
             EventLoop loop,
@@ -78,7 +80,7 @@ public final class Controller {
         this.onFatalError = onFatalError;
         this.brokerHistories = new BrokerHistories(loop.getClock());
         this.status = createStatus(ControllerStatus.Role.STANDBY);
-        this.heartbeats = new HeartbeatService(this::answerHeartbeat, this::handleHeartbeatDisconnect);
+        this.heartbeats = new HeartbeatService(this::respondToHeartbeat, this::handleHeartbeatDisconnect);
         this.requests = new RequestService(loop, feed, this::handleRequest);
     }
 
@@ -125,7 +127,7 @@ public final class Controller {
         }
     }
 
-    private ControllerStatus answerHeartbeat(Heartbeat heartbeat) {
+    private ControllerStatus respondToHeartbeat(Heartbeat heartbeat) {
         return handleHeartbeat(heartbeat)
                 .addClockReading(new ControllerStatus.ClockReading(
                         loop.getClock().getWallClockMs(), heartbeat.sendTimeNanos(), localClock.listSteps()));
@@ -138,19 +140,19 @@ public final class Controller {
         }
         brokerHistories.addHeartbeat(heartbeat);
         // An active leader has already compared the other brokers.
-        if (active == null || findHistoryRefusal(heartbeat) != null) {
+        if (active == null || findHistoryRejection(heartbeat) != null) {
             updateActiveController();
         }
-        HistoryRefusal refusal = findHistoryRefusal(heartbeat);
-        if (refusal == null && active != null && heartbeat.broker() != null) {
+        HistoryRejection rejection = findHistoryRejection(heartbeat);
+        if (rejection == null && active != null && heartbeat.broker() != null) {
             return active.handleHeartbeat(heartbeat.broker(), heartbeat.knownVersion())
                     ? grantLease(heartbeat)
                     : status;
         }
-        if (refusal != null && active != null && heartbeat.history() != null) {
-            active.handleRefusedBroker(heartbeat.history().brokerId());
+        if (rejection != null && active != null && heartbeat.history() != null) {
+            active.handleRejectedBroker(heartbeat.history().brokerId());
         }
-        return status.addHistoryRefusal(refusal);
+        return status.addHistoryRejection(rejection);
     }
 
     private void reportBrokerToLog(Heartbeat heartbeat) {
@@ -169,20 +171,20 @@ public final class Controller {
                 && heartbeat.formationId() == committed.getState().getFormationId();
     }
 
-    private @Nullable HistoryRefusal findHistoryRefusal(Heartbeat heartbeat) {
+    private @Nullable HistoryRejection findHistoryRejection(Heartbeat heartbeat) {
         if (writer == null || !isOfThisFormation(heartbeat)) {
             return null;
         }
         long acceptedLossVersion = committed.getHistory().acceptedLossVersion();
         if (heartbeat.broker() != null && acceptedLossVersion > 0 && heartbeat.knownVersion() <= acceptedLossVersion) {
-            return HistoryRefusal.RESTART_REQUIRED;
+            return HistoryRejection.RESTART_REQUIRED;
         }
-        return BrokerHistories.hasMissingEntries(heartbeat, writer) ? HistoryRefusal.MISSING_ENTRIES : null;
+        return BrokerHistories.hasMissingEntries(heartbeat, writer) ? HistoryRejection.MISSING_ENTRIES : null;
     }
 
     /**
-     * The lease ends a third before the session, which covers clock drift and the granularity of the session timer. It is
-     * backdated by the age of the quorum's last confirmation, so it starts before any decision of a successor.
+     * The lease ends a third before the session, which covers clock drift and the granularity of the session timer. It
+     * is backdated by the age of the quorum's last confirmation, so it starts before any decision of a successor.
      */
     private ControllerStatus grantLease(Heartbeat heartbeat) {
         long durationNanos = TimeUnit.MILLISECONDS.toNanos(config.sessionTimeoutMs() * 2 / 3);
@@ -200,7 +202,7 @@ public final class Controller {
         }
     }
 
-    private void handleRequest(ClientMessage.Request request, Responder responder) {
+    private void handleRequest(ClientMessage.Request request, ControllerResponder responder) {
         if (status.role() == ControllerStatus.Role.ACTIVE
                 && request.formationId() != committed.getState().getFormationId()) {
             responder.sendFailure(ControllerError.INCONSISTENT_CLUSTER_ID);
@@ -238,8 +240,8 @@ public final class Controller {
     }
 
     /**
-     * Stops or resumes the decisions of a leader, as {@link BrokerHistories#findStopReason} requires. A new writer starts
-     * from the committed state, so it waits until the entries of its predecessor have committed.
+     * Stops or resumes the decisions of a leader, as {@link BrokerHistories#findStopReason} requires. A new writer
+     * starts from the committed state, so it waits until the entries of its predecessor have committed.
      */
     private void updateActiveController() {
         if (writer == null || (active == null && committed.getVersion() < writer.getAppendedVersion())) {
@@ -294,7 +296,7 @@ public final class Controller {
         boolean roleChanged = role != status.role();
         status = createStatus(role);
         if (roleChanged) {
-            heartbeats.broadcastStatus(heartbeat -> status.addHistoryRefusal(findHistoryRefusal(heartbeat)));
+            heartbeats.broadcastStatus(heartbeat -> status.addHistoryRejection(findHistoryRejection(heartbeat)));
         }
     }
 
@@ -309,7 +311,7 @@ public final class Controller {
                 /* clockReading= */ null,
                 config.voters(),
                 config.nodeId(),
-                /* historyRefusal= */ null);
+                /* historyRejection= */ null);
     }
 
     /** A leader has every entry of the earlier terms, even before it has written one. */

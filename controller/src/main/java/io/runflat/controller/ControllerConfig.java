@@ -8,8 +8,8 @@ import java.util.SortedMap;
  * The settings of a controller.
  *
  * @param voters the endpoint of every controller by node ID; another thread may change the endpoints
- * @param sessionTimeoutMs the silence after which a broker is fenced while the network is fast
- * @param recoveryWaitMs how long a recovery election that has enough intact answers waits for the others, or
+ * @param sessionTimeoutMs the idle time after which a broker is fenced while the network is fast
+ * @param recoveryWaitMs how long a recovery election that has enough intact responses waits for the others, or
  *     {@link #UNLIMITED_RECOVERY_WAIT_MS}
  * @param placementWidth the number of replication peers per broker at which automatic placement aims
  * @param autoLeaderRebalance whether leadership returns to the preferred replicas automatically

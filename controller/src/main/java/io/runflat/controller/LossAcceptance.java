@@ -1,9 +1,9 @@
 package io.runflat.controller;
 
-import io.runflat.controller.log.MetadataWriter;
+import io.runflat.control.log.MetadataWriter;
+import io.runflat.control.protocol.AllocateProducerIdsRequest;
 import io.runflat.controller.partition.PartitionChange;
 import io.runflat.controller.partition.PartitionControl;
-import io.runflat.controller.protocol.AllocateProducerIdsRequest;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.ClusterVersion;

@@ -1,8 +1,8 @@
 package io.runflat.controller;
 
-import io.runflat.controller.log.MetadataWriter;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.service.Responder;
+import io.runflat.control.log.MetadataWriter;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.controller.service.ControllerResponder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Holds each response, a refusal included, until the state that it was computed from has committed. */
+/** Holds each response, a rejection included, until the state that it was computed from has committed. */
 final class PendingResponses {
     private static final int MAX_PENDING_COUNT = 10_000;
     private static final long TIMEOUT_MS = 60_000;
@@ -23,7 +23,7 @@ final class PendingResponses {
     }
 
     private static final class Pending {
-        private final Responder responder;
+        private final ControllerResponder responder;
         private final Supplier<byte @Nullable []> bodySupplier;
         private final boolean wroteRecords;
         private byte @Nullable [] body;
@@ -31,7 +31,11 @@ final class PendingResponses {
         private long version;
         private long ageMs;
 
-        Pending(Responder responder, Supplier<byte @Nullable []> bodySupplier, boolean wroteRecords, Stage stage) {
+        Pending(
+                ControllerResponder responder,
+                Supplier<byte @Nullable []> bodySupplier,
+                boolean wroteRecords,
+                Stage stage) {
             this.responder = responder;
             this.bodySupplier = bodySupplier;
             this.wroteRecords = wroteRecords;
@@ -58,12 +62,16 @@ final class PendingResponses {
         return responses.size() >= MAX_PENDING_COUNT / 2;
     }
 
-    void sendAfterCommit(Responder responder, byte[] body, boolean wroteRecords) {
+    void sendAfterCommit(ControllerResponder responder, byte[] body, boolean wroteRecords) {
         addResponse(new Pending(responder, () -> body, wroteRecords, Stage.AWAIT_COMMIT));
     }
 
-    /** Polls {@code bodySupplier} until it returns a body, and then waits until every unfenced broker has applied the metadata of that moment. */
-    void sendAfterBrokersApply(Responder responder, Supplier<byte @Nullable []> bodySupplier, boolean wroteRecords) {
+    /**
+     * Polls {@code bodySupplier} until it returns a body, and then waits until every unfenced broker has applied the
+     * metadata of that moment.
+     */
+    void sendAfterBrokersApply(
+            ControllerResponder responder, Supplier<byte @Nullable []> bodySupplier, boolean wroteRecords) {
         addResponse(new Pending(responder, bodySupplier, wroteRecords, Stage.AWAIT_CONDITION));
     }
 

@@ -1,14 +1,15 @@
 package io.runflat.controller;
 
-import io.runflat.controller.client.RequestOrigin;
-import io.runflat.controller.protocol.ClientMessage;
+import io.runflat.control.protocol.ClientMessage;
+import io.runflat.control.protocol.RequestOrigin;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What orders an admin request against the other changes of its resources.
  *
  * @param knownVersion the metadata version that the sender had when it sent the request
- * @param earliestStartMs the lower bound of the monotonic time at which the request reached the forwarding broker, or else this controller
+ * @param earliestStartMs the lower bound of the monotonic time at which the request reached the forwarding broker, or
+ *     else this controller
  * @param latestStartMs the upper bound of that time
  * @param age null unless the sender stated it, and so can decode {@code SUPERSEDED}
  */
@@ -28,7 +29,10 @@ record RequestStamp(
                         age);
     }
 
-    /** Is false within one connection. {@link #earliestStartMs} is too late by the time in transit, so this uses the sender's bound. */
+    /**
+     * Is false within one connection. {@link #earliestStartMs} is too late by the time in transit, so this uses the
+     * sender's bound.
+     */
     boolean isCertainlyNewerThan(RequestStamp other) {
         Long sendTimeMs = age == null ? null : age.sendTimeMs();
         return age != null

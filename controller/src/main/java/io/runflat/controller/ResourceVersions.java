@@ -3,24 +3,24 @@ package io.runflat.controller;
 import io.runflat.common.LatestTimes;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
-import io.runflat.controller.protocol.AllocateProducerIdsRequest;
-import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
-import io.runflat.controller.protocol.AlterCredentialsRequest;
-import io.runflat.controller.protocol.AlterPartitionsRequest;
-import io.runflat.controller.protocol.AlterQuotasRequest;
-import io.runflat.controller.protocol.AlterReassignmentsRequest;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest;
-import io.runflat.controller.protocol.ControllerRequest;
-import io.runflat.controller.protocol.CreateAclsRequest;
-import io.runflat.controller.protocol.CreatePartitionsRequest;
-import io.runflat.controller.protocol.CreateTopicsRequest;
-import io.runflat.controller.protocol.DeleteAclsRequest;
-import io.runflat.controller.protocol.DeleteTopicsRequest;
-import io.runflat.controller.protocol.DescribeQuorumRequest;
-import io.runflat.controller.protocol.ElectLeadersRequest;
-import io.runflat.controller.protocol.RegisterBrokerRequest;
-import io.runflat.controller.protocol.ReportPositionsRequest;
-import io.runflat.controller.protocol.UnregisterBrokerRequest;
+import io.runflat.control.protocol.AllocateProducerIdsRequest;
+import io.runflat.control.protocol.AlterBrokerConfigsRequest;
+import io.runflat.control.protocol.AlterCredentialsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest;
+import io.runflat.control.protocol.AlterQuotasRequest;
+import io.runflat.control.protocol.AlterReassignmentsRequest;
+import io.runflat.control.protocol.AlterTopicConfigsRequest;
+import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.CreateAclsRequest;
+import io.runflat.control.protocol.CreatePartitionsRequest;
+import io.runflat.control.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.DeleteAclsRequest;
+import io.runflat.control.protocol.DeleteTopicsRequest;
+import io.runflat.control.protocol.DescribeQuorumRequest;
+import io.runflat.control.protocol.ElectLeadersRequest;
+import io.runflat.control.protocol.RegisterBrokerRequest;
+import io.runflat.control.protocol.ReportPositionsRequest;
+import io.runflat.control.protocol.UnregisterBrokerRequest;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.TopicState;
 import io.runflat.metadata.security.Acl;
@@ -31,10 +31,10 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The metadata version at which an admin request last changed each resource. Resources share the slots of a fixed table,
- * and all start at the first version of the term. Either makes a version too high, which costs only a resend.
- * It also has the start time of the newest request that changed each resource in this term. A time that is too late fails a request,
- * so those do not share the slots.
+ * The metadata version at which an admin request last changed each resource. Resources share the slots of a fixed
+ * table, and all start at the first version of the term. Either makes a version too high, which costs only a resend. It
+ * also has the start time of the newest request that changed each resource in this term. A time that is too late fails
+ * a request, so those do not share the slots.
  */
 final class ResourceVersions {
     private static final int SLOT_COUNT = 1 << 16;
@@ -146,7 +146,9 @@ final class ResourceVersions {
             return requiredVersion;
         }
 
-        /** Returns whether a conflicting change may have been requested after the client of this request had timed out. */
+        /**
+         * Returns whether a conflicting change may have been requested after the client of this request had timed out.
+         */
         boolean hasNewerChange() {
             // The resources of an earlier term's changes are unknown.
             if (hasDependencies && stamp.wasOvertakenBeforeTerm(term)) {

@@ -1,12 +1,12 @@
 package io.runflat.controller;
 
-import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerRequest;
-import io.runflat.controller.protocol.Outcome;
+import io.runflat.control.protocol.AlterBrokerConfigsRequest;
+import io.runflat.control.protocol.AlterTopicConfigsRequest;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Change;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Operation;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.Outcome;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,9 +16,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The request that last assigned each topic and broker setting in this term. An alteration that was already waiting then is ordered
- * immediately before that assignment, so it succeeds without a write (the Thomas write rule). That is correct whether or not
- * its client has timed out.
+ * The request that last assigned each topic and broker setting in this term. An alteration that was already waiting
+ * then is ordered immediately before that assignment, so it succeeds without a write (the Thomas write rule). That is
+ * correct whether or not its client has timed out.
  */
 final class SettingWrites {
     private static final int MAX_KEY_COUNT = 1 << 14;
@@ -33,7 +33,10 @@ final class SettingWrites {
 
     private final LinkedHashMap<Key, RequestStamp> assignments = new LinkedHashMap<>();
 
-    /** Returns whether {@code request} alters settings, and requests that certainly started after it have assigned all of them. */
+    /**
+     * Returns whether {@code request} alters settings, and requests that certainly started after it have assigned all
+     * of them.
+     */
     boolean isOverwritten(ControllerRequest<?> request, RequestStamp stamp) {
         List<Alteration> alterations = listAlterations(request);
         return !alterations.isEmpty()
@@ -58,8 +61,8 @@ final class SettingWrites {
     }
 
     /**
-     * Removes the newer assignments whose result {@code applied} has changed. The next request of the same connection must
-     * follow {@code applied}, so it cannot be ordered before them.
+     * Removes the newer assignments whose result {@code applied} has changed. The next request of the same connection
+     * must follow {@code applied}, so it cannot be ordered before them.
      */
     private void removeOverwrittenAssignments(List<Alteration> applied, RequestStamp stamp) {
         Set<Object> replacedResourceIds = new HashSet<>();

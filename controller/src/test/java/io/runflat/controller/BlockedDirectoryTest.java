@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.Endpoint;
-import io.runflat.controller.client.BrokerIdentity;
-import io.runflat.controller.client.BrokerLifecycle;
+import io.runflat.lifecycle.BrokerIdentity;
+import io.runflat.lifecycle.BrokerLifecycle;
 import io.runflat.testkit.SimulatedProcess;
 import java.util.List;
 import java.util.Map;

@@ -3,12 +3,12 @@ package io.runflat.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.TopicId;
-import io.runflat.controller.log.CommittedMetadata;
-import io.runflat.controller.log.MetadataLog;
+import io.runflat.control.log.CommittedMetadata;
+import io.runflat.control.log.MetadataLog;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Change;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Operation;
+import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.controller.partition.SubstituteConfig;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
-import io.runflat.controller.protocol.CreateTopicsRequest;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.TopicConfig;

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.Endpoint;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.CreateTopicsRequest;
-import io.runflat.controller.protocol.DirectoryStatus;
-import io.runflat.controller.protocol.RegisterBrokerRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.DirectoryStatus;
+import io.runflat.control.protocol.RegisterBrokerRequest;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicDefaults;
 import java.util.List;
@@ -67,12 +67,12 @@ class BrokerStartupTest {
     void stopsDuplicateNodeIdWithoutDisplacingLiveBroker() {
         int entryCount = cluster.log.committed.size();
         TestBroker duplicate = startDuplicate(TestCluster.CLUSTER_ID);
-        assertRefusesToStart(duplicate, "Another running broker has node.id=1");
+        assertRejectsToStart(duplicate, "Another running broker has node.id=1");
         assertThat(cluster.log.committed).hasSize(entryCount);
     }
 
     @Test
-    void doesNotCallSuccessorOfSilentBrokerADuplicate() {
+    void doesNotCallSuccessorOfUnresponsiveBrokerADuplicate() {
         original.process.pause();
         cluster.scheduler.runForMs(700);
 
@@ -100,30 +100,30 @@ class BrokerStartupTest {
 
     @ParameterizedTest
     @ValueSource(ints = {2, 4})
-    void refusesDirectoryOfAnotherBroker(int brokerId) {
+    void rejectsDirectoryOfAnotherBroker(int brokerId) {
         original.process.crash();
         cluster.getBroker(2).process.crash();
-        assertRefusesToStart(
+        assertRejectsToStart(
                 cluster.startBroker(brokerId, original.directory.createCopy()), "holds the data of brokers [1]");
     }
 
     @Test
-    void refusesDirectoryThatAnotherBrokerHasReplaced() {
+    void rejectsDirectoryThatAnotherBrokerHasReplaced() {
         cluster.restartBroker(1, cluster.createDirectory());
-        assertRefusesToStart(cluster.startBroker(4, original.directory.createCopy()), "holds the data of brokers [1]");
+        assertRejectsToStart(cluster.startBroker(4, original.directory.createCopy()), "holds the data of brokers [1]");
     }
 
     @Test
-    void refusesControllerWithOtherClusterId() {
-        assertRefusesToStart(startDuplicate("other"), "this broker has cluster.id=other");
+    void rejectsControllerWithOtherClusterId() {
+        assertRejectsToStart(startDuplicate("other"), "this broker has cluster.id=other");
     }
 
     @Test
-    void refusesNewFormationAfterAllControllersWereWiped() {
+    void rejectsNewFormationAfterAllControllersWereWiped() {
         long formationId = original.directory.formationId;
         cluster.restartControllers(new TestLog(cluster.scheduler), TestCluster.CLUSTER_ID);
         original.process.crash();
-        assertRefusesToStart(cluster.startBroker(1, original.directory.createCopy()), "formation ID");
+        assertRejectsToStart(cluster.startBroker(1, original.directory.createCopy()), "formation ID");
 
         cluster.scheduler.runForMs(3_000);
         assertThat(cluster.getBroker(2).fatalErrors).isEmpty();
@@ -132,7 +132,7 @@ class BrokerStartupTest {
     }
 
     @Test
-    void refusesControllersThatWereRestoredFromOldDisks() {
+    void rejectsControllersThatWereRestoredFromOldDisks() {
         TestLog oldLog = new TestLog(cluster.scheduler);
         oldLog.committed.addAll(cluster.log.committed);
         int oldEntryCount = oldLog.committed.size();
@@ -141,7 +141,7 @@ class BrokerStartupTest {
         cluster.restartControllers(oldLog, TestCluster.CLUSTER_ID);
         original.process.crash();
 
-        assertRefusesToStart(cluster.startBroker(1, original.directory.createCopy()), "restored from old disks");
+        assertRejectsToStart(cluster.startBroker(1, original.directory.createCopy()), "restored from old disks");
         assertThat(oldLog.committed).hasSize(oldEntryCount);
         assertThat(cluster.getBroker(2).lifecycle.getImage().topicsByName()).containsKey("newer");
     }
@@ -186,7 +186,7 @@ class BrokerStartupTest {
     void stopsWhenEveryDirectoryHasFailed() {
         TestDirectory directory = cluster.createDirectory();
         directory.health = DirectoryHealth.FAILED;
-        assertRefusesToStart(cluster.startBroker(4, directory), "Every directory of log.dirs has failed");
+        assertRejectsToStart(cluster.startBroker(4, directory), "Every directory of log.dirs has failed");
     }
 
     private void advanceSequence(long durableSequence) {
@@ -198,7 +198,7 @@ class BrokerStartupTest {
         return new TestBroker(cluster, 1, clusterId, new Endpoint("duplicate", 9092), cluster.createDirectory());
     }
 
-    private void assertRefusesToStart(TestBroker broker, String expectedMessage) {
+    private void assertRejectsToStart(TestBroker broker, String expectedMessage) {
         cluster.waitUntil(() -> !broker.fatalErrors.isEmpty(), 20_000);
         assertThat(broker.fatalErrors).singleElement().asString().contains(expectedMessage);
         assertThat(broker.directory.started).isFalse();

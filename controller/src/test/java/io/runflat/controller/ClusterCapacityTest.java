@@ -4,17 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
+import io.runflat.control.protocol.AlterReassignmentsRequest;
+import io.runflat.control.protocol.AlterTopicConfigsRequest;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Change;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Operation;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.CreatePartitionsRequest;
+import io.runflat.control.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.CreateTopicsRequest.Topic;
+import io.runflat.control.protocol.DeleteTopicsRequest;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.controller.partition.SubstituteConfig;
-import io.runflat.controller.protocol.AlterReassignmentsRequest;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.CreatePartitionsRequest;
-import io.runflat.controller.protocol.CreateTopicsRequest;
-import io.runflat.controller.protocol.CreateTopicsRequest.Topic;
-import io.runflat.controller.protocol.DeleteTopicsRequest;
-import io.runflat.controller.protocol.Outcome;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicSetting;
@@ -55,7 +55,7 @@ class ClusterCapacityTest {
     }
 
     @Test
-    void refusesMorePartitionsThanAllBrokersHold() {
+    void rejectsMorePartitionsThanAllBrokersHold() {
         assertThat(createTopic("huge", 100_000, 3).outcome().message()).contains("the brokers have capacity for");
         assertThat(cluster.getImage().topics()).isEmpty();
     }
@@ -81,7 +81,7 @@ class ClusterCapacityTest {
     }
 
     @Test
-    void answersARequestThatOccupiesTheControllerForSeconds() {
+    void respondsToARequestThatOccupiesTheControllerForSeconds() {
         SimulatedProcess controller = cluster.controllerProcesses.get(TestCluster.FIRST_CONTROLLER);
         controller.pause();
         var response = cluster.sendAsync(TestCluster.createTopicRequest("slow", 1));

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.Endpoint;
 import io.runflat.common.PartitionId;
 import io.runflat.common.codec.MessageCodec;
-import io.runflat.controller.log.CommittedMetadata;
+import io.runflat.control.log.CommittedMetadata;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Change;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Operation;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.controller.partition.SubstituteConfig;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.CreateTopicsRequest;
-import io.runflat.controller.protocol.Outcome;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.TopicDefaults;
@@ -69,7 +69,7 @@ class ClusterVersionTest {
     }
 
     @Test
-    void staysWhileAnUpgradedControllerAnswersAtTheAddressOfAnOldOne() {
+    void staysWhileAnUpgradedControllerRespondsAtTheAddressOfAnOldOne() {
         cluster.configuredVoters.put(TestCluster.SECOND_CONTROLLER, TestCluster.VOTERS.get(1003));
 
         assertVersionStays();
@@ -119,7 +119,7 @@ class ClusterVersionTest {
     }
 
     @Test
-    void createsTopicWithoutTheDefaultsThatAnOldControllerWouldRefuse() {
+    void createsTopicWithoutTheDefaultsThatAnOldControllerWouldReject() {
         var defaults = new TopicDefaults(
                 1, 3, Map.of("delete.retention.ms", "86400000", "compression.type", "zstd", "segment.ms", "9"));
         var topic = new CreateTopicsRequest.Topic("topic", 1, 3, List.of(), Map.of());
@@ -134,7 +134,7 @@ class ClusterVersionTest {
 
     @ParameterizedTest
     @CsvSource({"compression.type, zstd", "flush.ms, 1", "preallocate, true", "message.timestamp.after.max.ms, 1"})
-    void refusesSettingThatAnOldControllerWouldRefuseUntilTheVersionRises(String name, String value) {
+    void rejectsSettingThatAnOldControllerWouldRejectUntilTheVersionRises(String name, String value) {
         var request = TopicControlTest.createAlteration(
                 cluster.createPartition("topic", 1, 2, 3).topicId(), new Change(name, Operation.SET, value));
         assertThat(cluster.send(request).outcomes().getFirst().message()).contains("requires cluster version 2");

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.protocol.DescribeQuorumRequest;
+import io.runflat.control.protocol.DescribeQuorumRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -6,8 +6,8 @@ import static io.runflat.controller.TestCluster.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.Endpoint;
-import io.runflat.controller.client.ClusterObserver;
-import io.runflat.controller.protocol.ControllerStatus;
+import io.runflat.control.protocol.ControllerStatus;
+import io.runflat.lifecycle.ClusterObserver;
 import io.runflat.testkit.SimulatedProcess;
 import java.util.Map;
 import java.util.SortedMap;

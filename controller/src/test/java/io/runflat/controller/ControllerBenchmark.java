@@ -3,14 +3,14 @@ package io.runflat.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PartitionId;
-import io.runflat.controller.log.CommittedMetadata;
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.CommittedMetadata;
+import io.runflat.control.log.MetadataLog.Position;
+import io.runflat.control.protocol.AlterPartitionsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.controller.partition.SubstituteConfig;
-import io.runflat.controller.protocol.AlterPartitionsRequest;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.CreateTopicsRequest;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicDefaults;
@@ -26,8 +26,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Measures the thread time of three controllers with 200 registered brokers and 60,000 partitions. The brokers are
- * paused throughout, so that their own work is not counted. Not part of the test suite; run it with {@code
- * -Dtest=ControllerBenchmark}.
+ * paused throughout, so that their own work is not counted. Not part of the test suite; run it with
+ * {@code -Dtest=ControllerBenchmark}.
  */
 class ControllerBenchmark {
     private static final int BROKER_COUNT = 200;

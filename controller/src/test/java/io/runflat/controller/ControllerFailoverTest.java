@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.protocol.AllocateProducerIdsRequest;
-import io.runflat.controller.protocol.AlterPartitionsRequest;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerStatus;
-import io.runflat.controller.protocol.DescribeQuorumRequest;
+import io.runflat.control.protocol.AllocateProducerIdsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerStatus;
+import io.runflat.control.protocol.DescribeQuorumRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,18 +22,18 @@ class ControllerFailoverTest {
     private final PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
 
     @Test
-    void holdsResponseAndDependentRefusalUntilCommit() {
+    void holdsResponseAndDependentRejectionUntilCommit() {
         AlterPartitionsRequest request = cluster.createProposal(partitionId, Action.CHANGE_ISR, 1, 2);
         cluster.log.setCommitsStalled(true);
         CompletableFuture<AlterPartitionsRequest.Response> accepted = cluster.sendAsync(request);
-        CompletableFuture<AlterPartitionsRequest.Response> refused = cluster.sendAsync(request);
+        CompletableFuture<AlterPartitionsRequest.Response> rejected = cluster.sendAsync(request);
         cluster.scheduler.runForMs(1_000);
         assertThat(accepted).isNotDone();
-        assertThat(refused).isNotDone();
+        assertThat(rejected).isNotDone();
 
         cluster.log.setCommitsStalled(false);
         assertThat(cluster.scheduler.runUntilComplete(accepted).errors()).containsExactly(ControllerError.NONE);
-        assertThat(cluster.scheduler.runUntilComplete(refused).errors())
+        assertThat(cluster.scheduler.runUntilComplete(rejected).errors())
                 .containsExactly(ControllerError.STALE_PARTITION_EPOCH);
     }
 

@@ -8,24 +8,24 @@ import io.runflat.common.Endpoint;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
-import io.runflat.controller.log.MetadataLog;
-import io.runflat.controller.protocol.AllocateProducerIdsRequest;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.AlterReassignmentsRequest;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest;
-import io.runflat.controller.protocol.ClientMessage;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerRequest;
-import io.runflat.controller.protocol.ControllerServices;
-import io.runflat.controller.protocol.CreatePartitionsRequest;
-import io.runflat.controller.protocol.CreateTopicsRequest;
-import io.runflat.controller.protocol.DeleteTopicsRequest;
-import io.runflat.controller.protocol.DescribeQuorumRequest;
-import io.runflat.controller.protocol.DirectoryStatus;
-import io.runflat.controller.protocol.ElectLeadersRequest;
-import io.runflat.controller.protocol.HealthReport;
-import io.runflat.controller.protocol.Heartbeat;
-import io.runflat.controller.protocol.RegisterBrokerRequest;
+import io.runflat.control.log.MetadataLog;
+import io.runflat.control.protocol.AllocateProducerIdsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterReassignmentsRequest;
+import io.runflat.control.protocol.AlterTopicConfigsRequest;
+import io.runflat.control.protocol.ClientMessage;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.ControllerServices;
+import io.runflat.control.protocol.CreatePartitionsRequest;
+import io.runflat.control.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.DeleteTopicsRequest;
+import io.runflat.control.protocol.DescribeQuorumRequest;
+import io.runflat.control.protocol.DirectoryStatus;
+import io.runflat.control.protocol.ElectLeadersRequest;
+import io.runflat.control.protocol.HealthReport;
+import io.runflat.control.protocol.Heartbeat;
+import io.runflat.control.protocol.RegisterBrokerRequest;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.testkit.fuzz.FuzzMessage;
 import io.runflat.testkit.fuzz.FuzzTest;
@@ -101,7 +101,7 @@ class ControllerFuzzTest extends FuzzTest {
                 new RegisterBrokerRequest(
                         4, 1, -1, "rack", Map.of("CLIENT", PEER_ENDPOINT), PEER_ENDPOINT, 1, List.of(directory)),
                 cluster.createProposal(fixture.online, Action.CHANGE_ISR, 1, 2, 3),
-                cluster.createAnswer(fixture.recovering, 3, new LogPosition(0, 5)),
+                cluster.createReply(fixture.recovering, 3, new LogPosition(0, 5)),
                 new AllocateProducerIdsRequest(1, cluster.getBroker(1).getEpoch()),
                 TestCluster.createTopicRequest("assigned", 1, 2),
                 new CreateTopicsRequest(List.of(placedTopic), TopicDefaults.STANDARD, false),

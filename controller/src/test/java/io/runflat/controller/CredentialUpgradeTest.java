@@ -2,8 +2,8 @@ package io.runflat.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.controller.log.CommittedMetadata;
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.CommittedMetadata;
+import io.runflat.control.log.MetadataLog.Position;
 import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;

@@ -7,17 +7,17 @@ import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.SocketPollTracker;
 import io.runflat.common.TopicId;
-import io.runflat.controller.client.ArrivalInterval;
-import io.runflat.controller.client.RequestOrigin;
-import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
-import io.runflat.controller.protocol.AlterReassignmentsRequest;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerRequest;
-import io.runflat.controller.protocol.CreateAclsRequest;
-import io.runflat.controller.protocol.DeleteAclsRequest;
-import io.runflat.controller.protocol.DeleteTopicsRequest;
-import io.runflat.controller.protocol.Outcome;
+import io.runflat.control.protocol.AlterBrokerConfigsRequest;
+import io.runflat.control.protocol.AlterReassignmentsRequest;
+import io.runflat.control.protocol.AlterTopicConfigsRequest;
+import io.runflat.control.protocol.ArrivalInterval;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.CreateAclsRequest;
+import io.runflat.control.protocol.DeleteAclsRequest;
+import io.runflat.control.protocol.DeleteTopicsRequest;
+import io.runflat.control.protocol.Outcome;
+import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.AclFilter;
 import io.runflat.metadata.security.AclOperation;
@@ -46,17 +46,17 @@ class DelayedAdminRequestTest {
     private long connectionCount;
 
     @Test
-    void refusesRequestThatAPausedBrokerReadsAfterItsFencing() {
+    void rejectsRequestThatAPausedBrokerReadsAfterItsFencing() {
         broker.process.pause();
         setRetention(2_000);
         broker.process.resume();
 
-        assertRefused(forwardRequest(createAlteration(1_000), createOrigin()));
+        assertRejected(forwardRequest(createAlteration(1_000), createOrigin()));
         assertThat(getRetentionMs()).isEqualTo(2_000);
     }
 
     @Test
-    void refusesRequestThatIsHandledOnlyAfterTheUnfencing() {
+    void rejectsRequestThatIsHandledOnlyAfterTheUnfencing() {
         broker.process.pause();
         setRetention(2_000);
         broker.process.resume();
@@ -64,14 +64,14 @@ class DelayedAdminRequestTest {
         cluster.scheduler.runForMs(2_000);
         assertThat(cluster.isFenced(1)).isFalse();
 
-        assertRefused(forwardRequest(createAlteration(1_000), origin));
+        assertRejected(forwardRequest(createAlteration(1_000), origin));
         assertThat(getRetentionMs()).isEqualTo(2_000);
         assertSucceeds(forwardRequest(createAlteration(3_000), createOrigin()));
         assertThat(getRetentionMs()).isEqualTo(3_000);
     }
 
     @Test
-    void refusesRequestThatWaitedInAnUnreadSocketDuringTheFencing() {
+    void rejectsRequestThatWaitedInAnUnreadSocketDuringTheFencing() {
         long suspensionNanos = broker.process.getMonotonicNanos();
         broker.process.pause();
         setRetention(2_000);
@@ -79,13 +79,13 @@ class DelayedAdminRequestTest {
         cluster.scheduler.runForMs(2_000);
         long nowNanos = broker.process.getMonotonicNanos();
 
-        assertRefused(forwardRequest(
+        assertRejected(forwardRequest(
                 createAlteration(1_000), createOrigin(nowNanos, new ArrivalInterval(suspensionNanos, nowNanos))));
         assertThat(getRetentionMs()).isEqualTo(2_000);
     }
 
     @Test
-    void refusesReassignmentThatWaitedInACutOffBroker() {
+    void rejectsReassignmentThatWaitedInACutOffBroker() {
         cluster.network.blockLink(broker.endpoint, CONTROLLER);
         cluster.network.blockLink(CONTROLLER, broker.endpoint);
         cluster.scheduler.runForMs(3_000);
@@ -93,7 +93,7 @@ class DelayedAdminRequestTest {
         assertSucceeds(cluster.sendAsync(createReassignment(4, 3, 2)));
         cluster.network.unblockAllLinks();
 
-        assertRefused(delayed);
+        assertRejected(delayed);
         assertThat(cluster.getPartition(partitionId).replicas()).containsExactly(4, 3, 2);
         assertThat(cluster.getPartition(partitionId).targetReplicas()).isEmpty();
     }
@@ -103,14 +103,14 @@ class DelayedAdminRequestTest {
         setRetention(2_000);
         clientConnected.set(false);
 
-        assertRefused(forwardRequest(createAlteration(1_000), createOrigin()));
+        assertRejected(forwardRequest(createAlteration(1_000), createOrigin()));
         assertThat(getRetentionMs()).isEqualTo(2_000);
     }
 
     /** With 2,000 ms, the later request confirms the current value and writes no record. */
     @ParameterizedTest
     @ValueSource(longs = {2_000, 3_000})
-    void refusesRequestThatTheNetworkDeliversAfterALaterOneWasAnswered(long laterRetentionMs) {
+    void rejectsRequestThatTheNetworkDeliversAfterALaterOneWasCompleted(long laterRetentionMs) {
         setRetention(2_000);
         cluster.network.blockLink(TestCluster.CLIENT_ENDPOINT, CONTROLLER);
         var delayed = new CompletableFuture<Outcome.Response>();
@@ -138,35 +138,35 @@ class DelayedAdminRequestTest {
     @ParameterizedTest
     @ValueSource(longs = {10, 400})
     void dropsRetransmittedRequestWhoseCloseFollowsLater(long closeDelayMs) {
-        Supplier<RequestOrigin> origin = startSilence();
+        Supplier<RequestOrigin> origin = startIdlePeriod();
         setRetention(2_000);
 
-        assertRefused(retransmitRequest(createAlteration(1_000), origin, closeDelayMs));
+        assertRejected(retransmitRequest(createAlteration(1_000), origin, closeDelayMs));
         assertThat(getRetentionMs()).isEqualTo(2_000);
     }
 
     @Test
     @ExpectedToFail(value = "retransmitted-admin-request", withExceptions = AssertionError.class)
     void dropsRetransmittedRequestWhoseCloseIsLostForASecond() {
-        Supplier<RequestOrigin> origin = startSilence();
+        Supplier<RequestOrigin> origin = startIdlePeriod();
         setRetention(2_000);
 
-        assertRefused(retransmitRequest(createAlteration(1_000), origin, 1_000));
+        assertRejected(retransmitRequest(createAlteration(1_000), origin, 1_000));
     }
 
     @Test
     void dropsRetransmittedDeletionOfARecreatedTopic() {
-        Supplier<RequestOrigin> origin = startSilence();
+        Supplier<RequestOrigin> origin = startIdlePeriod();
         assertSucceeds(cluster.sendAsync(new DeleteTopicsRequest(List.of(partitionId.topicId()))));
         TopicId successorId = cluster.createPartition("topic", 2, 3, 4).topicId();
 
-        assertRefused(retransmitRequest(new DeleteTopicsRequest(List.of(successorId)), origin, 10));
+        assertRejected(retransmitRequest(new DeleteTopicsRequest(List.of(successorId)), origin, 10));
         assertThat(cluster.getImage().topics()).containsKey(successorId);
     }
 
     @Test
-    void acceptsRequestOfASilentConnectionThatStaysOpen() {
-        Supplier<RequestOrigin> origin = startSilence();
+    void acceptsRequestOfAnIdleConnectionThatStaysOpen() {
+        Supplier<RequestOrigin> origin = startIdlePeriod();
         setRetention(2_000);
 
         assertSucceeds(forwardRequest(createAlteration(1_000), origin.get()));
@@ -174,8 +174,8 @@ class DelayedAdminRequestTest {
     }
 
     @Test
-    void doesNotDelayRequestOfASilentConnectionWithoutAConflict() {
-        Supplier<RequestOrigin> origin = startSilence();
+    void doesNotDelayRequestOfAnIdleConnectionWithoutAConflict() {
+        Supplier<RequestOrigin> origin = startIdlePeriod();
         setRetention(2_000);
 
         assertSucceeds(retransmitRequest(createReassignment(4, 3, 2), origin, 10));
@@ -195,7 +195,7 @@ class DelayedAdminRequestTest {
 
     /** The later change is not answered yet, because it waits for broker 1. */
     @Test
-    void refusesRequestThatPassesADecidedChange() {
+    void rejectsRequestThatPassesADecidedChange() {
         cluster.network.blockLink(broker.endpoint, CONTROLLER);
         var delayed = forwardRequest(createAlteration(1_000), createOrigin());
         cluster.scheduler.runForMs(300);
@@ -206,7 +206,7 @@ class DelayedAdminRequestTest {
         cluster.network.unblockAllLinks();
 
         assertSucceeds(later);
-        assertRefused(delayed);
+        assertRejected(delayed);
         assertThat(getRetentionMs()).isEqualTo(2_000);
     }
 
@@ -240,30 +240,30 @@ class DelayedAdminRequestTest {
     /** The request waited behind an earlier one of its connection, in the broker's queue or in the unread socket. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void refusesRequestOfAConnectedClientThatANewerRequestHasOvertaken(boolean waitsInSocket) {
+    void rejectsRequestOfAConnectedClientThatANewerRequestHasOvertaken(boolean waitsInSocket) {
         long arrivalNanos = broker.process.getMonotonicNanos();
         cluster.scheduler.runForMs(1_500);
         setRetention(2_000);
         long readNanos = waitsInSocket ? broker.process.getMonotonicNanos() : arrivalNanos;
 
-        assertRefused(forwardRequest(
+        assertRejected(forwardRequest(
                 createAlteration(1_000), createOrigin(readNanos, new ArrivalInterval(arrivalNanos, readNanos))));
         assertThat(getRetentionMs()).isEqualTo(2_000);
     }
 
     @Test
     @ExpectedToFail(value = "timed-out-alteration-waits-in-broker", withExceptions = AssertionError.class)
-    void refusesRequestOfAConnectedClientWithATimeoutBelowASecond() {
+    void rejectsRequestOfAConnectedClientWithATimeoutBelowASecond() {
         RequestOrigin origin = createOrigin();
         cluster.scheduler.runForMs(700);
         assertSucceeds(forwardThroughBroker(2, createReassignment(4, 3, 2)));
 
-        assertRefused(forwardRequest(createReassignment(3, 2, 4), origin));
+        assertRejected(forwardRequest(createReassignment(3, 2, 4), origin));
     }
 
     /** The request is in the socket from the start of the pause, which is too short for a fencing. */
     @Test
-    void refusesRequestOfAConnectedClientThatWaitedDuringAShortPause() {
+    void rejectsRequestOfAConnectedClientThatWaitedDuringAShortPause() {
         var polls = new SocketPollTracker(callbackLoop);
         broker.process.pause();
         cluster.scheduler.runForMs(1_100);
@@ -272,7 +272,7 @@ class DelayedAdminRequestTest {
         RequestOrigin origin = resumeBroker(polls);
         assertSucceeds(newer);
 
-        assertRefused(forwardRequest(createAlteration(1_000), origin));
+        assertRejected(forwardRequest(createAlteration(1_000), origin));
 
         assertThat(getRetentionMs()).isEqualTo(2_000);
     }
@@ -366,7 +366,7 @@ class DelayedAdminRequestTest {
     }
 
     @Test
-    void refusesPipelinedRequestAfterANewerChangeWithinItsPredecessorsArrivalInterval() {
+    void rejectsPipelinedRequestAfterANewerChangeWithinItsPredecessorsArrivalInterval() {
         long earliestNanos = broker.process.getMonotonicNanos();
         cluster.scheduler.runForMs(2_000);
         RequestOrigin newer = createOrigin();
@@ -376,16 +376,16 @@ class DelayedAdminRequestTest {
         assertSucceeds(forwardRequest(createAlteration(3_000), pipelined));
         assertSucceeds(forwardRequest(createAlteration(2_000), newer));
 
-        assertRefused(forwardRequest(createAlteration(1_000), pipelined));
+        assertRejected(forwardRequest(createAlteration(1_000), pipelined));
         assertThat(getRetentionMs()).isEqualTo(2_000);
     }
 
     @Test
-    void refusesTheSecondOfTwoRequestsWhoseOrderInAPauseIsUnknown() {
+    void rejectsTheSecondOfTwoRequestsWhoseOrderInAPauseIsUnknown() {
         RequestOrigin newer = waitInPausedBroker();
         assertSucceeds(forwardRequest(createAlteration(2_000), newer));
 
-        assertRefused(forwardRequest(createAlteration(1_000), createOrigin(newer.readTimeNanos(), newer.arrival())));
+        assertRejected(forwardRequest(createAlteration(1_000), createOrigin(newer.readTimeNanos(), newer.arrival())));
         assertThat(getRetentionMs()).isEqualTo(2_000);
     }
 
@@ -423,7 +423,7 @@ class DelayedAdminRequestTest {
     }
 
     @Test
-    void refusesAclCreationAfterTheEvictionOfANewerFilter() {
+    void rejectsAclCreationAfterTheEvictionOfANewerFilter() {
         RequestOrigin origin = createOrigin();
         cluster.scheduler.runForMs(1_500);
         cluster.scheduler.runUntilComplete(forwardThroughBroker(2, createAclDeletion("User:alice")));
@@ -431,7 +431,7 @@ class DelayedAdminRequestTest {
             cluster.scheduler.runUntilComplete(forwardThroughBroker(2, createAclDeletion("x".repeat(30_000))));
         }
 
-        assertRefused(forwardRequest(createAclCreation(), origin));
+        assertRejected(forwardRequest(createAclCreation(), origin));
     }
 
     private static CreateAclsRequest createAclCreation() {
@@ -446,7 +446,7 @@ class DelayedAdminRequestTest {
 
     @Test
     void timeoutExcludesTheWaitForAClose() {
-        Supplier<RequestOrigin> origin = startSilence();
+        Supplier<RequestOrigin> origin = startIdlePeriod();
         setRetention(2_000);
         var response = new CompletableFuture<Outcome.Response>();
 
@@ -480,7 +480,7 @@ class DelayedAdminRequestTest {
     /** A {@code laterRetentionMs} of 5,000 writes no record. */
     @ParameterizedTest
     @CsvSource({"2000, false", "5000, false", "2000, true"})
-    void refusesRequestThatWasOvertakenBeforeAnElection(long laterRetentionMs, boolean hasChangeInNewTerm) {
+    void rejectsRequestThatWasOvertakenBeforeAnElection(long laterRetentionMs, boolean hasChangeInNewTerm) {
         setRetention(5_000);
         RequestOrigin origin = createOrigin();
         cluster.scheduler.runForMs(1_500);
@@ -491,7 +491,7 @@ class DelayedAdminRequestTest {
             assertSucceeds(cluster.sendAsync(createReassignment(4, 3, 2)));
         }
 
-        assertRefused(forwardRequest(createAlteration(1_000), origin));
+        assertRejected(forwardRequest(createAlteration(1_000), origin));
         assertThat(getRetentionMs()).isEqualTo(laterRetentionMs);
         assertSucceeds(forwardRequest(createAlteration(1_000), createOrigin()));
     }
@@ -551,8 +551,8 @@ class DelayedAdminRequestTest {
         return createOrigin(nowNanos, new ArrivalInterval(nowNanos - polls.getReadDelayNanos(nowNanos), nowNanos));
     }
 
-    /** Returns a supplier for a request that is read at its call, on a connection that is silent from now on. */
-    private Supplier<RequestOrigin> startSilence() {
+    /** Returns a supplier for a request that is read at its call, on a connection that is unresponsive from now on. */
+    private Supplier<RequestOrigin> startIdlePeriod() {
         long startNanos = broker.process.getMonotonicNanos();
         long startVersion = broker.lifecycle.getImage().version();
         cluster.scheduler.runForMs(30_000);
@@ -568,7 +568,7 @@ class DelayedAdminRequestTest {
         };
     }
 
-    /** Delivers a request of the silent connection, and its close {@code closeDelayMs} later. */
+    /** Delivers a request of the unresponsive connection, and its close {@code closeDelayMs} later. */
     private CompletableFuture<Outcome.Response> retransmitRequest(
             ControllerRequest<Outcome.Response> request, Supplier<RequestOrigin> origin, long closeDelayMs) {
         CompletableFuture<Outcome.Response> response = forwardRequest(request, origin.get());
@@ -607,7 +607,7 @@ class DelayedAdminRequestTest {
         assertThat(getError(response)).isEqualTo(ControllerError.NONE);
     }
 
-    private void assertRefused(CompletableFuture<Outcome.Response> response) {
+    private void assertRejected(CompletableFuture<Outcome.Response> response) {
         assertThat(getError(response)).isEqualTo(ControllerError.NOT_CONTROLLER);
         cluster.scheduler.runForMs(2_000);
     }

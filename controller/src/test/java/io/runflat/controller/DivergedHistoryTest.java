@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.Endpoint;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.log.CommittedMetadata;
-import io.runflat.controller.log.MetadataLog;
-import io.runflat.controller.log.VersionStamp;
-import io.runflat.controller.protocol.AllocateProducerIdsRequest;
-import io.runflat.controller.protocol.ControllerServices;
-import io.runflat.controller.protocol.ControllerStatus;
-import io.runflat.controller.protocol.Heartbeat;
+import io.runflat.control.log.CommittedMetadata;
+import io.runflat.control.log.MetadataLog;
+import io.runflat.control.log.VersionStamp;
+import io.runflat.control.protocol.AllocateProducerIdsRequest;
+import io.runflat.control.protocol.ControllerServices;
+import io.runflat.control.protocol.ControllerStatus;
+import io.runflat.control.protocol.Heartbeat;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.testkit.fuzz.RawPeer;
@@ -40,7 +40,7 @@ class DivergedHistoryTest {
     }
 
     @Test
-    void startingBrokerRefusesRestoredControllersWhoseVersionHasCaughtUp() {
+    void startingBrokerRejectsRestoredControllersWhoseVersionHasCaughtUp() {
         TestLog backup = copyLog();
         cluster.createPartition("newer", 1, 2, 3);
         long lostVersion = cluster.getImage().version();
@@ -73,7 +73,7 @@ class DivergedHistoryTest {
     }
 
     @Test
-    void logProvesTheCommitOfAnAnsweredAdminRequest() {
+    void logProvesTheCommitOfACompletedAdminRequest() {
         cluster.createPartition("newer", 1, 2, 3);
 
         CommittedMetadata replayed = new CommittedMetadata();
@@ -171,7 +171,7 @@ class DivergedHistoryTest {
     }
 
     @Test
-    void brokerAboveTheAcceptedVersionIsRefused() {
+    void brokerAboveTheAcceptedVersionIsRejected() {
         TestLog backup = copyLog();
         cluster.createPartition("newer", 1, 2, 3);
         cluster.acceptedLossVersion = cluster.getImage().version() - 1;

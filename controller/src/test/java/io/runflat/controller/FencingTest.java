@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ElectLeadersRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Change;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Operation;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ElectLeadersRequest;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.testkit.SimulatedProcess;
 import java.util.List;
@@ -95,7 +95,7 @@ class FencingTest {
     }
 
     @Test
-    void extendsTimeoutWhileAllBrokersAreSilent() {
+    void extendsTimeoutWhileAllBrokersAreUnresponsive() {
         for (int brokerId = 1; brokerId <= 3; brokerId++) {
             cluster.network.blockLink(
                     cluster.getBroker(brokerId).endpoint, TestCluster.VOTERS.get(TestCluster.FIRST_CONTROLLER));
@@ -106,7 +106,7 @@ class FencingTest {
     }
 
     @Test
-    void refusesAdmissionOfFencedOrStoppingBroker() {
+    void rejectsAdmissionOfFencedOrStoppingBroker() {
         cluster.changeIsr(partitionId, 1, 2);
         cluster.scheduler.runUntilComplete(cluster.getBroker(3).lifecycle.shutDown(5_000));
         assertThat(cluster.sendProposal(partitionId, Action.CHANGE_ISR, 1, 2, 3))
@@ -118,7 +118,7 @@ class FencingTest {
     }
 
     @Test
-    void refusesShrinkBelowMinimumAndRemovalOfLeader() {
+    void rejectsShrinkBelowMinimumAndRemovalOfLeader() {
         assertThat(cluster.sendProposal(partitionId, Action.CHANGE_ISR, 1)).isEqualTo(ControllerError.INVALID_REQUEST);
         assertThat(cluster.sendProposal(partitionId, Action.CHANGE_ISR, 2, 3))
                 .isEqualTo(ControllerError.INVALID_REQUEST);
@@ -160,7 +160,7 @@ class FencingTest {
     }
 
     @Test
-    void admitsDegradedReplicaOnlyIfWritesWouldBeRefusedWithoutIt() {
+    void admitsDegradedReplicaOnlyIfWritesWouldBeRejectedWithoutIt() {
         cluster.getBroker(3).directory.health = DirectoryHealth.DEGRADED;
         cluster.waitUntil(() -> getPartition().isr().size() == 2, 100);
         assertThat(cluster.sendProposal(partitionId, Action.CHANGE_ISR, 1, 2, 3))
@@ -316,7 +316,7 @@ class FencingTest {
     }
 
     @Test
-    void answersPreferredElectionAfterTheHandover() {
+    void respondsToPreferredElectionAfterTheHandover() {
         cluster.restartBroker(1);
         ElectLeadersRequest request = new ElectLeadersRequest(
                 ElectLeadersRequest.Type.PREFERRED, List.of(new ElectLeadersRequest.Target(partitionId, 1)), false);

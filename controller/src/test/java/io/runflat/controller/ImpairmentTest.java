@@ -9,9 +9,9 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.Endpoint;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerServices;
 import io.runflat.metadata.Impairment;
 import io.runflat.transport.ConnectionListener;
 import java.util.Map;
@@ -100,7 +100,7 @@ class ImpairmentTest {
     }
 
     @Test
-    void relapseDoublesTheHealthyPeriod() {
+    void flappingDoublesTheHealthyPeriod() {
         startCluster(3);
         for (long expectedPeriodMs : new long[] {20_000, 40_000}) {
             slowDown(1, 40, 0);

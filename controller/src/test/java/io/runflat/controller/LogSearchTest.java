@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.log.MetadataLog;
-import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.AlterReassignmentsRequest;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.CreatePartitionsRequest;
-import io.runflat.controller.protocol.DescribeQuorumRequest;
-import io.runflat.controller.protocol.ElectLeadersRequest;
-import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.control.log.MetadataLog;
+import io.runflat.control.protocol.AlterBrokerConfigsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterReassignmentsRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.CreatePartitionsRequest;
+import io.runflat.control.protocol.DescribeQuorumRequest;
+import io.runflat.control.protocol.ElectLeadersRequest;
+import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.metadata.AwaitedReplicas;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.PartitionInfo;
@@ -26,7 +26,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The recovery elections after an accepted loss of metadata. The surviving metadata has one partition on brokers 1 and 2. */
+/**
+ * The recovery elections after an accepted loss of metadata. The surviving metadata has one partition on brokers 1 and
+ * 2.
+ */
 class LogSearchTest {
     private static final EpochMarker COMMON_MARKER = new EpochMarker(0, 0, 7);
     private static final EpochMarker DIVERGENT_MARKER = new EpochMarker(3, 100, 9);
@@ -214,12 +217,12 @@ class LogSearchTest {
     }
 
     @Test
-    void waitsForABrokerThatIsRefusedAboveTheAcceptedVersion() {
+    void waitsForABrokerThatIsRejectedAboveTheAcceptedVersion() {
         TestDirectory directory = cluster.createDirectory();
         directory.formationId = cluster.getImage().formationId();
         directory.metadataVersion = 2_000;
-        TestBroker refused = cluster.startBroker(5, directory);
-        cluster.waitUntil(() -> !refused.fatalErrors.isEmpty(), 10_000);
+        TestBroker rejected = cluster.startBroker(5, directory);
+        cluster.waitUntil(() -> !rejected.fatalErrors.isEmpty(), 10_000);
 
         reportLog(partitionId, 1, new LogPosition(0, 5));
         reportLog(partitionId, 2, new LogPosition(0, 5));
@@ -315,8 +318,8 @@ class LogSearchTest {
 
     @Test
     void logWinsOverItsPrefixWithAHigherEpoch() {
-        reportMarkers(1, new LogPosition(3, 100), 0, COMMON_MARKER);
-        reportMarkers(2, new LogPosition(1, 6_000), 0, COMMON_MARKER, new EpochMarker(1, 100, 8));
+        reportEpochMarkers(1, new LogPosition(3, 100), 0, COMMON_MARKER);
+        reportEpochMarkers(2, new LogPosition(1, 6_000), 0, COMMON_MARKER, new EpochMarker(1, 100, 8));
         completeSearch(1, 2, 3, 4);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
@@ -325,8 +328,8 @@ class LogSearchTest {
     /** Broker 1 ran 0.2.0 when it replicated the marker of epoch 0. */
     @Test
     void logWinsOverItsPrefixWhoseMarkerHasNoId() {
-        reportMarkers(1, new LogPosition(3, 100), 0, new EpochMarker(0, 0, EpochMarker.UNKNOWN_ID));
-        reportMarkers(2, new LogPosition(0, 300), 0, new EpochMarker(0, 0, 7));
+        reportEpochMarkers(1, new LogPosition(3, 100), 0, new EpochMarker(0, 0, EpochMarker.UNKNOWN_ID));
+        reportEpochMarkers(2, new LogPosition(0, 300), 0, new EpochMarker(0, 0, 7));
         completeSearch(1, 2, 3, 4);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
@@ -334,16 +337,17 @@ class LogSearchTest {
 
     @Test
     void logWinsOverItsPrefixWithAHigherStartOffset() {
-        reportMarkers(1, new LogPosition(3, 100), 50, COMMON_MARKER);
-        reportMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER);
+        reportEpochMarkers(1, new LogPosition(3, 100), 50, COMMON_MARKER);
+        reportEpochMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER);
         completeSearch(1, 2, 3, 4);
         PartitionInfo partition = cluster.getPartition(partitionId);
         assertThat(partition.recovering()).isTrue();
-        assertThat(reportMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER).deletions())
+        assertThat(reportEpochMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER)
+                        .deletions())
                 .containsExactly(new ReportPositionsRequest.Deletion(
                         partitionId, partition.leaderEpoch(), cluster.getBroker(2).directory.id, 50, 100));
 
-        reportMarkers(2, new LogPosition(0, 300), 50, COMMON_MARKER);
+        reportEpochMarkers(2, new LogPosition(0, 300), 50, COMMON_MARKER);
         completeSearch(2);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
@@ -351,8 +355,8 @@ class LogSearchTest {
 
     @Test
     void forcedElectionDuringADeletionDoesNotElectThePrefix() {
-        reportMarkers(1, new LogPosition(3, 100), 60, new EpochMarker(1, 50, 8));
-        reportMarkers(4, new LogPosition(1, 200), 50, new EpochMarker(1, 50, 8));
+        reportEpochMarkers(1, new LogPosition(3, 100), 60, new EpochMarker(1, 50, 8));
+        reportEpochMarkers(4, new LogPosition(1, 200), 50, new EpochMarker(1, 50, 8));
 
         forceElection();
 
@@ -361,8 +365,8 @@ class LogSearchTest {
 
     @Test
     void brokerWithAPendingDeletionIsAwaited() {
-        reportMarkers(1, new LogPosition(3, 100), 60, COMMON_MARKER);
-        reportMarkers(4, new LogPosition(0, 200), 50, COMMON_MARKER);
+        reportEpochMarkers(1, new LogPosition(3, 100), 60, COMMON_MARKER);
+        reportEpochMarkers(4, new LogPosition(0, 200), 50, COMMON_MARKER);
         completeSearch(1, 2, 3, 4);
 
         assertThat(queryAwaitedBrokers()).containsExactly(4);
@@ -372,8 +376,8 @@ class LogSearchTest {
     void forcedElectionAfterARestartOfTheSearchWinnerDoesNotElectItsPrefix() {
         crashSearchWinner();
         cluster.restartBroker(2);
-        reportMarkers(1, new LogPosition(3, 100), 0, COMMON_MARKER);
-        reportMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER);
+        reportEpochMarkers(1, new LogPosition(3, 100), 0, COMMON_MARKER);
+        reportEpochMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER);
 
         forceElection();
 
@@ -383,8 +387,8 @@ class LogSearchTest {
     @Test
     void forcedElectionWithoutTheSearchWinnerDoesNotElectItsPrefix() {
         crashSearchWinner();
-        reportMarkers(1, new LogPosition(3, 100), 0, COMMON_MARKER);
-        reportMarkers(3, new LogPosition(0, 299), 0, COMMON_MARKER);
+        reportEpochMarkers(1, new LogPosition(3, 100), 0, COMMON_MARKER);
+        reportEpochMarkers(3, new LogPosition(0, 299), 0, COMMON_MARKER);
 
         forceElection();
 
@@ -395,9 +399,9 @@ class LogSearchTest {
     void restartedSearchWinnerLeadsAgainAlthoughItsPrefixHasAHigherEpoch() {
         crashSearchWinner();
         cluster.restartBroker(2);
-        reportMarkers(1, new LogPosition(3, 100), 0, COMMON_MARKER);
-        reportMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER);
-        reportMarkers(3, new LogPosition(0, 299), 0, COMMON_MARKER);
+        reportEpochMarkers(1, new LogPosition(3, 100), 0, COMMON_MARKER);
+        reportEpochMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER);
+        reportEpochMarkers(3, new LogPosition(0, 299), 0, COMMON_MARKER);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
     }
@@ -405,13 +409,13 @@ class LogSearchTest {
     /** Broker 3 has followed the winner, so the records of broker 1 from offset 100 on are discarded. */
     @Test
     void secondForcedElectionDoesNotRestoreDiscardedRecords() {
-        reportMarkers(2, new LogPosition(0, 100), 0, COMMON_MARKER);
-        reportMarkers(3, new LogPosition(0, 90), 0, COMMON_MARKER);
+        reportEpochMarkers(2, new LogPosition(0, 100), 0, COMMON_MARKER);
+        reportEpochMarkers(3, new LogPosition(0, 90), 0, COMMON_MARKER);
         forceElection();
         int forcedEpoch = cluster.getPartition(partitionId).leaderEpoch();
         cluster.crashBroker(2);
-        reportMarkers(3, new LogPosition(forcedEpoch, 100), 0, COMMON_MARKER);
-        reportMarkers(1, new LogPosition(0, 300), 0, COMMON_MARKER);
+        reportEpochMarkers(3, new LogPosition(forcedEpoch, 100), 0, COMMON_MARKER);
+        reportEpochMarkers(1, new LogPosition(0, 300), 0, COMMON_MARKER);
 
         forceElection();
 
@@ -421,9 +425,9 @@ class LogSearchTest {
     /** A forced election has discarded the records of broker 3 from offset 100 on, and broker 1 has lost its disk. */
     @Test
     void onlyCopyOfAcknowledgedRecordsWinsOverDiscardedOnes() {
-        reportMarkers(1, LogPosition.EMPTY, 0);
-        reportMarkers(2, new LogPosition(3, 110), 0, COMMON_MARKER, DIVERGENT_MARKER);
-        reportMarkers(3, new LogPosition(0, 300), 0, COMMON_MARKER);
+        reportEpochMarkers(1, LogPosition.EMPTY, 0);
+        reportEpochMarkers(2, new LogPosition(3, 110), 0, COMMON_MARKER, DIVERGENT_MARKER);
+        reportEpochMarkers(3, new LogPosition(0, 300), 0, COMMON_MARKER);
         completeSearch(1, 2, 3, 4);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
@@ -436,16 +440,17 @@ class LogSearchTest {
         int searchEpoch = cluster.getPartition(partitionId).forcedElectionEpoch();
         var position = new LogPosition(searchEpoch, 300);
         cluster.restartBroker(2);
-        reportMarkers(2, position, 0, COMMON_MARKER);
+        reportEpochMarkers(2, position, 0, COMMON_MARKER);
         forceElection();
         position = new LogPosition(cluster.getPartition(partitionId).leaderEpoch(), 300);
         cluster.crashBroker(2);
         cluster.restartBroker(2);
-        reportMarkers(2, position, 50, COMMON_MARKER);
+        reportEpochMarkers(2, position, 50, COMMON_MARKER);
         forceElection();
         cluster.crashBroker(2);
-        reportMarkers(1, position, 50, COMMON_MARKER);
-        reportMarkers(3, new LogPosition(searchEpoch, 301), 0, COMMON_MARKER, new EpochMarker(searchEpoch, 300, 8));
+        reportEpochMarkers(1, position, 50, COMMON_MARKER);
+        reportEpochMarkers(
+                3, new LogPosition(searchEpoch, 301), 0, COMMON_MARKER, new EpochMarker(searchEpoch, 300, 8));
 
         forceElection();
 
@@ -455,9 +460,9 @@ class LogSearchTest {
     @Test
     @ExpectedToFail(value = "log-search-elects-unacknowledged-record", withExceptions = AssertionError.class)
     void onlyAcknowledgedBatchWinsOverAnUnacknowledgedRecordOfAHigherEpoch() {
-        reportMarkers(1, new LogPosition(3, 101), 0, COMMON_MARKER, DIVERGENT_MARKER);
-        reportMarkers(2, new LogPosition(0, 110), 0, COMMON_MARKER);
-        reportMarkers(3, new LogPosition(0, 110), 0, COMMON_MARKER);
+        reportEpochMarkers(1, new LogPosition(3, 101), 0, COMMON_MARKER, DIVERGENT_MARKER);
+        reportEpochMarkers(2, new LogPosition(0, 110), 0, COMMON_MARKER);
+        reportEpochMarkers(3, new LogPosition(0, 110), 0, COMMON_MARKER);
         completeSearch(1, 2, 3, 4);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
@@ -466,9 +471,9 @@ class LogSearchTest {
     @ParameterizedTest
     @ValueSource(longs = {100, 101})
     void highestLogWinsIfItsFurtherRecordsMayBeAcknowledged(long followerEndOffset) {
-        reportMarkers(1, new LogPosition(3, 102), 0, COMMON_MARKER, DIVERGENT_MARKER);
-        reportMarkers(3, new LogPosition(3, followerEndOffset), 0, COMMON_MARKER, DIVERGENT_MARKER);
-        reportMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER);
+        reportEpochMarkers(1, new LogPosition(3, 102), 0, COMMON_MARKER, DIVERGENT_MARKER);
+        reportEpochMarkers(3, new LogPosition(3, followerEndOffset), 0, COMMON_MARKER, DIVERGENT_MARKER);
+        reportEpochMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER);
         completeSearch(1, 2, 3, 4);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(1);
@@ -477,9 +482,9 @@ class LogSearchTest {
     /** The deletion may depend on the discarded records, such as a snapshot of the group log. */
     @Test
     void highestLogIgnoresTheDeletionOfADivergentLog() {
-        reportMarkers(2, new LogPosition(0, 110), 50, COMMON_MARKER);
+        reportEpochMarkers(2, new LogPosition(0, 110), 50, COMMON_MARKER);
 
-        assertThat(reportMarkers(1, new LogPosition(3, 300), 0, COMMON_MARKER, DIVERGENT_MARKER)
+        assertThat(reportEpochMarkers(1, new LogPosition(3, 300), 0, COMMON_MARKER, DIVERGENT_MARKER)
                         .deletions())
                 .isNull();
     }
@@ -488,35 +493,36 @@ class LogSearchTest {
     @Test
     void highestLogIgnoresTheDeletionOfALowerLogThatMayDiverge() {
         EpochMarker marker = new EpochMarker(1, 100, EpochMarker.UNKNOWN_ID);
-        reportMarkers(1, new LogPosition(1, 150), 150, marker);
+        reportEpochMarkers(1, new LogPosition(1, 150), 150, marker);
 
-        assertThat(reportMarkers(2, new LogPosition(1, 300), 0, marker).deletions())
+        assertThat(reportEpochMarkers(2, new LogPosition(1, 300), 0, marker).deletions())
                 .isNullOrEmpty();
     }
 
     @Test
     @ExpectedToFail(value = "log-search-elects-prefix-after-retention", withExceptions = AssertionError.class)
     void highestLogAppliesTheDeletionOfItsPrefix() {
-        reportMarkers(1, new LogPosition(0, 100), 50, COMMON_MARKER);
+        reportEpochMarkers(1, new LogPosition(0, 100), 50, COMMON_MARKER);
 
-        assertThat(reportMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER).deletions())
+        assertThat(reportEpochMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER)
+                        .deletions())
                 .hasSize(1);
     }
 
     @Test
     void longerLogLosesIfItDiverges() {
-        reportMarkers(1, new LogPosition(3, 100), 60, new EpochMarker(1, 50, 8));
-        reportMarkers(2, new LogPosition(0, 200), 60, new EpochMarker(0, 0, 7));
-        reportMarkers(3, new LogPosition(1, 200), 60, new EpochMarker(1, 50, 9));
+        reportEpochMarkers(1, new LogPosition(3, 100), 60, new EpochMarker(1, 50, 8));
+        reportEpochMarkers(2, new LogPosition(0, 200), 60, new EpochMarker(0, 0, 7));
+        reportEpochMarkers(3, new LogPosition(1, 200), 60, new EpochMarker(1, 50, 9));
         completeSearch(1, 2, 3, 4);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(1);
     }
 
-    private ReportPositionsRequest.Response reportMarkers(
+    private ReportPositionsRequest.Response reportEpochMarkers(
             int brokerId, LogPosition position, long logStartOffset, EpochMarker... markers) {
         TestBroker broker = cluster.getBroker(brokerId);
-        var answer = new ReportPositionsRequest.Answer(
+        var reply = new ReportPositionsRequest.Reply(
                 partitionId,
                 cluster.getPartition(partitionId).leaderEpoch(),
                 broker.directory.id,
@@ -527,14 +533,14 @@ class LogSearchTest {
                 null,
                 null,
                 List.of(markers));
-        return cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer)));
+        return cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(reply)));
     }
 
     /** Broker 2 wins over its prefix on broker 1, and crashes before it writes its epoch marker. */
     private void crashSearchWinner() {
-        reportMarkers(1, new LogPosition(3, 100), 0, COMMON_MARKER);
-        reportMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER);
-        reportMarkers(3, new LogPosition(0, 299), 0, COMMON_MARKER);
+        reportEpochMarkers(1, new LogPosition(3, 100), 0, COMMON_MARKER);
+        reportEpochMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER);
+        reportEpochMarkers(3, new LogPosition(0, 299), 0, COMMON_MARKER);
         completeSearch(1, 2, 3, 4);
         cluster.crashBroker(2);
     }
@@ -567,7 +573,7 @@ class LogSearchTest {
     }
 
     private void reportLog(PartitionId id, int brokerId, LogPosition position) {
-        cluster.send(cluster.createAnswer(id, brokerId, position));
+        cluster.send(cluster.createReply(id, brokerId, position));
     }
 
     private void completeSearch(int... brokerIds) {

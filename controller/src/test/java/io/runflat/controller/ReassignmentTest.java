@@ -1,14 +1,14 @@
 package io.runflat.controller;
 
-import static io.runflat.controller.protocol.ControllerError.NONE;
+import static io.runflat.control.protocol.ControllerError.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PartitionId;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.AlterReassignmentsRequest;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
-import io.runflat.controller.protocol.ControllerError;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterReassignmentsRequest;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Change;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Operation;
+import io.runflat.control.protocol.ControllerError;
 import io.runflat.metadata.PartitionInfo;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -7,12 +7,12 @@ import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.AlterReassignmentsRequest;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ElectLeadersRequest;
-import io.runflat.controller.protocol.ElectLeadersRequest.ReplicaPosition;
-import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterReassignmentsRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ElectLeadersRequest;
+import io.runflat.control.protocol.ElectLeadersRequest.ReplicaPosition;
+import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.metadata.AwaitedReplicas;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.storage.OffsetRange;
@@ -39,7 +39,7 @@ class RecoveryElectionTest {
     }
 
     @Test
-    void electsHighestEpochThenOffsetOnceAllReplicasAnswered() {
+    void electsHighestEpochThenOffsetOnceAllReplicasResponded() {
         restartAllBrokers();
         int recoveryEpoch = getPartition().leaderEpoch();
         cluster.reportPosition(partitionId, 1, 0, 900);
@@ -57,9 +57,9 @@ class RecoveryElectionTest {
     @Test
     void electsHighestLogStartAmongEqualPositions() {
         restartAllBrokers();
-        cluster.send(cluster.createAnswer(partitionId, 1, new LogPosition(0, 9), 0L));
-        cluster.send(cluster.createAnswer(partitionId, 2, new LogPosition(0, 8), 6L));
-        cluster.send(cluster.createAnswer(partitionId, 3, new LogPosition(0, 9), 5L));
+        cluster.send(cluster.createReply(partitionId, 1, new LogPosition(0, 9), 0L));
+        cluster.send(cluster.createReply(partitionId, 2, new LogPosition(0, 8), 6L));
+        cluster.send(cluster.createReply(partitionId, 3, new LogPosition(0, 9), 5L));
 
         assertThat(getPartition().leader()).isEqualTo(3);
     }
@@ -67,7 +67,7 @@ class RecoveryElectionTest {
     /** Broker 1 or 2 may have lost, unnoticed, a record whose other copy is on broker 3. */
     @Test
     void waitsWithoutTimeoutForReplicaThatMayHoldTheOnlyOtherCopy() {
-        answerWithoutThirdBroker();
+        respondWithoutThirdBroker();
         cluster.scheduler.runForMs(OBSERVATION_MS);
         assertThat(getPartition().recovering()).isTrue();
         assertThat(findAwaitedBrokers()).containsExactly(3);
@@ -80,14 +80,14 @@ class RecoveryElectionTest {
 
     @Test
     void endsWaitWhenAwaitedBrokerRegistersWithoutItsDirectory() {
-        answerWithoutThirdBroker();
+        respondWithoutThirdBroker();
         cluster.restartBroker(3, cluster.createDirectory());
         cluster.waitUntil(() -> getPartition().leader() == 2, 400);
     }
 
     @Test
     void endsWaitWhenAwaitedDirectoryFails() {
-        answerWithoutThirdBroker();
+        respondWithoutThirdBroker();
         cluster.restartBroker(3);
         cluster.scheduler.runForMs(1_000);
         assertThat(getPartition().recovering()).isTrue();
@@ -117,14 +117,14 @@ class RecoveryElectionTest {
     @Test
     void doesNotWaitForSupersededReplica() {
         supersedeThirdBroker();
-        answerWithoutThirdBroker();
+        respondWithoutThirdBroker();
         assertThat(getPartition().leader()).isEqualTo(2);
     }
 
     @Test
     void waitsForFormerIsrMemberUntilTheLeaderConfirmsOtherCopies() {
         cluster.changeIsr(partitionId, 1, 2);
-        answerWithoutThirdBroker();
+        respondWithoutThirdBroker();
         assertThat(findAwaitedBrokers()).containsExactly(3);
     }
 
@@ -132,15 +132,15 @@ class RecoveryElectionTest {
     void waitsForSupersededReplicaThatWasReadmitted() {
         supersedeThirdBroker();
         cluster.changeIsr(partitionId, 1, 2, 3);
-        answerWithoutThirdBroker();
+        respondWithoutThirdBroker();
         assertThat(findAwaitedBrokers()).containsExactly(3);
     }
 
     @Test
     void previewNamesAbsentBrokerAndMissingRanges() {
-        answerWithoutThirdBroker();
+        respondWithoutThirdBroker();
         List<OffsetRange> missingRanges = List.of(new OffsetRange(0, 2), new OffsetRange(3, 5));
-        sendAnswer(2, missingRanges, false, 0);
+        sendReply(2, missingRanges, false, 0);
 
         ElectLeadersRequest.Result preview = cluster.sendExpectingNoChange(createForcedElection(true))
                 .results()
@@ -153,7 +153,7 @@ class RecoveryElectionTest {
     }
 
     @Test
-    void startsConfiguredTimeoutWithEnoughIntactAnswers() {
+    void startsConfiguredTimeoutWithEnoughIntactReplies() {
         configureTimeout();
         restartAllBrokers();
         cluster.reportPosition(partitionId, 1, 0, 5);
@@ -167,7 +167,7 @@ class RecoveryElectionTest {
     @Test
     void brokerRestartDoesNotRestartConfiguredTimeout() {
         configureTimeout();
-        answerWithoutThirdBroker();
+        respondWithoutThirdBroker();
         cluster.scheduler.runForMs(TIMEOUT_MS - 2_000);
         cluster.restartBroker(2);
         cluster.scheduler.runForMs(100);
@@ -178,11 +178,11 @@ class RecoveryElectionTest {
     @Test
     void controllerChangeDoesNotRestartConfiguredTimeout() {
         configureTimeout();
-        answerWithoutThirdBroker();
+        respondWithoutThirdBroker();
         cluster.scheduler.runForMs(TIMEOUT_MS - 2_000);
         cluster.electController(TestCluster.SECOND_CONTROLLER);
         cluster.scheduler.runForMs(500);
-        List.of(1, 2).forEach(brokerId -> sendAnswer(brokerId, List.of(), false, TIMEOUT_MS - 1_500));
+        List.of(1, 2).forEach(brokerId -> sendReply(brokerId, List.of(), false, TIMEOUT_MS - 1_500));
         assertThat(getPartition().recovering()).isTrue();
         cluster.waitUntil(() -> !getPartition().recovering(), 1_700);
     }
@@ -190,8 +190,8 @@ class RecoveryElectionTest {
     @Test
     void configuredTimeoutDoesNotCountReplicaThatDiscardedAFrame() {
         configureTimeout();
-        answerWithoutThirdBroker();
-        sendAnswer(2, List.of(), true, 0);
+        respondWithoutThirdBroker();
+        sendReply(2, List.of(), true, 0);
         cluster.restartBroker(2);
         cluster.reportPosition(partitionId, 2, 0, 6);
         cluster.scheduler.runForMs(2 * TIMEOUT_MS);
@@ -199,7 +199,7 @@ class RecoveryElectionTest {
     }
 
     @Test
-    void doesNotCountAnswerFromWipedDirectory() {
+    void doesNotCountReplyFromWipedDirectory() {
         restartAllBrokers();
         cluster.restartBroker(2, cluster.createDirectory());
         cluster.reportPosition(partitionId, 1, 0, 5);
@@ -229,9 +229,9 @@ class RecoveryElectionTest {
         assertThat(getPartition().getDirectoryId(2)).isEqualTo(recordedId);
     }
 
-    /** Broker 3 deletes its log when the cancellation removes it, and neither epoch in its answer changes. */
+    /** Broker 3 deletes its log when the cancellation removes it, and neither epoch in its response changes. */
     @Test
-    void doesNotElectReplicaThatWasRemovedAndAddedAfterItsAnswer() {
+    void doesNotElectReplicaThatWasRemovedAndAddedAfterItsReply() {
         PartitionId movedId = cluster.createPartition("moved", 1, 2);
         reassignPartition(movedId, List.of(2, 3));
         List.of(1, 2).forEach(cluster::restartBroker);
@@ -246,7 +246,7 @@ class RecoveryElectionTest {
     }
 
     @Test
-    void voidsAnswerWhenItsBrokerRegistersAgain() {
+    void voidsReplyWhenItsBrokerRegistersAgain() {
         restartAllBrokers();
         cluster.reportPosition(partitionId, 1, 0, 900);
         cluster.restartBroker(1);
@@ -332,7 +332,7 @@ class RecoveryElectionTest {
     }
 
     @Test
-    void forcedWinnerLeadsAgainOnceEveryRevokedReplicaHasAnswered() {
+    void forcedWinnerLeadsAgainOnceEveryRevokedReplicaHasResponded() {
         restartAfterForcedElection();
         cluster.reportPosition(partitionId, 1, 0, 50);
         cluster.reportPosition(partitionId, 2, 0, 50);
@@ -385,16 +385,16 @@ class RecoveryElectionTest {
         cluster.sendProposal(partitionId, Action.CONFIRM_MIN_INSYNC_REPLICAS, 1, 2);
     }
 
-    private void answerWithoutThirdBroker() {
+    private void respondWithoutThirdBroker() {
         cluster.crashBroker(3);
         List.of(1, 2).forEach(cluster::restartBroker);
         cluster.reportPosition(partitionId, 1, 0, 5);
         cluster.reportPosition(partitionId, 2, 0, 6);
     }
 
-    private void sendAnswer(int brokerId, List<OffsetRange> missingRanges, boolean discardedFrame, long waitedMs) {
+    private void sendReply(int brokerId, List<OffsetRange> missingRanges, boolean discardedFrame, long waitedMs) {
         TestBroker broker = cluster.getBroker(brokerId);
-        var answer = new ReportPositionsRequest.Answer(
+        var reply = new ReportPositionsRequest.Reply(
                 partitionId,
                 getPartition().leaderEpoch(),
                 broker.directory.id,
@@ -405,7 +405,7 @@ class RecoveryElectionTest {
                 discardedFrame,
                 waitedMs,
                 null);
-        cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer)));
+        cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(reply)));
     }
 
     private List<Integer> findAwaitedBrokers() {

@@ -4,13 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.protocol.ElectLeadersRequest;
-import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.control.protocol.ElectLeadersRequest;
+import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.storage.EpochMarker;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Without a loss of metadata, a forced election chooses the highest position, even if that log missed the previous one. */
+/**
+ * Without a loss of metadata, a forced election chooses the highest position, even if that log missed the previous one.
+ */
 class RepeatedForcedElectionTest {
     private static final EpochMarker COMMON_MARKER = new EpochMarker(0, 0, 7);
 
@@ -56,7 +58,7 @@ class RepeatedForcedElectionTest {
     private void restartAndReportLog(int brokerId, LogPosition position, long logStartOffset, EpochMarker... markers) {
         cluster.restartBroker(brokerId);
         TestBroker broker = cluster.getBroker(brokerId);
-        var answer = new ReportPositionsRequest.Answer(
+        var reply = new ReportPositionsRequest.Reply(
                 partitionId,
                 cluster.getPartition(partitionId).leaderEpoch(),
                 broker.directory.id,
@@ -67,7 +69,7 @@ class RepeatedForcedElectionTest {
                 null,
                 null,
                 List.of(markers));
-        cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer)));
+        cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(reply)));
     }
 
     private void forceElection() {

@@ -4,12 +4,12 @@ import static io.runflat.controller.TestCluster.FIRST_CONTROLLER;
 import static io.runflat.controller.TestCluster.SECOND_CONTROLLER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.controller.protocol.AlterCredentialsRequest;
-import io.runflat.controller.protocol.AlterQuotasRequest;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.CreateAclsRequest;
-import io.runflat.controller.protocol.DeleteAclsRequest;
-import io.runflat.controller.protocol.Outcome;
+import io.runflat.control.protocol.AlterCredentialsRequest;
+import io.runflat.control.protocol.AlterQuotasRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.CreateAclsRequest;
+import io.runflat.control.protocol.DeleteAclsRequest;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.AclFilter;
@@ -72,7 +72,7 @@ class SecurityControlTest {
     }
 
     @Test
-    void refusalsAndValidationChangeNothing() {
+    void rejectionsAndValidationChangeNothing() {
         List<MetadataRecord.Credential> changes = List.of(
                 new MetadataRecord.Credential(USER, CREDENTIAL),
                 new MetadataRecord.Credential(new ScramCredential.Key("alice", ScramMechanism.SHA_512), null));

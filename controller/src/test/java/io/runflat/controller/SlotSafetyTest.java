@@ -1,18 +1,18 @@
 package io.runflat.controller;
 
-import static io.runflat.controller.protocol.ControllerError.INELIGIBLE_REPLICA;
-import static io.runflat.controller.protocol.ControllerError.INVALID_REQUEST;
-import static io.runflat.controller.protocol.ControllerError.NONE;
+import static io.runflat.control.protocol.ControllerError.INELIGIBLE_REPLICA;
+import static io.runflat.control.protocol.ControllerError.INVALID_REQUEST;
+import static io.runflat.control.protocol.ControllerError.NONE;
 import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 import static io.runflat.metadata.Substitute.Role.PERMANENT;
 import static io.runflat.metadata.Substitute.Role.RETIRING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.LogPosition;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.AlterReassignmentsRequest;
-import io.runflat.controller.protocol.ReportPositionsRequest;
-import io.runflat.controller.protocol.UnregisterBrokerRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterReassignmentsRequest;
+import io.runflat.control.protocol.ReportPositionsRequest;
+import io.runflat.control.protocol.UnregisterBrokerRequest;
 import io.runflat.metadata.Substitute;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -195,7 +195,7 @@ class SlotSafetyTest extends SubstituteFixture {
 
     private void reportPosition(int brokerId, long offset, boolean incomplete) {
         TestBroker broker = cluster.getBroker(brokerId);
-        var answer = new ReportPositionsRequest.Answer(
+        var reply = new ReportPositionsRequest.Reply(
                 partitionId,
                 getPartition().leaderEpoch(),
                 broker.directory.id,
@@ -206,6 +206,6 @@ class SlotSafetyTest extends SubstituteFixture {
                 null,
                 null,
                 null);
-        cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer)));
+        cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(reply)));
     }
 }

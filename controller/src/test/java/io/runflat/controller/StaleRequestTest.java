@@ -1,33 +1,33 @@
 package io.runflat.controller;
 
-import static io.runflat.controller.protocol.ControllerError.INELIGIBLE_REPLICA;
-import static io.runflat.controller.protocol.ControllerError.STALE_BROKER_EPOCH;
-import static io.runflat.controller.protocol.ControllerError.STALE_LEADER_EPOCH;
-import static io.runflat.controller.protocol.ControllerError.STALE_PARTITION_EPOCH;
-import static io.runflat.controller.protocol.ControllerError.UNKNOWN_TOPIC_ID;
+import static io.runflat.control.protocol.ControllerError.INELIGIBLE_REPLICA;
+import static io.runflat.control.protocol.ControllerError.STALE_BROKER_EPOCH;
+import static io.runflat.control.protocol.ControllerError.STALE_LEADER_EPOCH;
+import static io.runflat.control.protocol.ControllerError.STALE_PARTITION_EPOCH;
+import static io.runflat.control.protocol.ControllerError.UNKNOWN_TOPIC_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.Endpoint;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.log.MetadataLog;
-import io.runflat.controller.protocol.AllocateProducerIdsRequest;
-import io.runflat.controller.protocol.AlterPartitionsRequest;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.AlterReassignmentsRequest;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerRequest;
-import io.runflat.controller.protocol.ControllerServices;
-import io.runflat.controller.protocol.CreatePartitionsRequest;
-import io.runflat.controller.protocol.DeleteTopicsRequest;
-import io.runflat.controller.protocol.DirectoryStatus;
-import io.runflat.controller.protocol.ElectLeadersRequest;
-import io.runflat.controller.protocol.Heartbeat;
-import io.runflat.controller.protocol.Outcome;
-import io.runflat.controller.protocol.RegisterBrokerRequest;
-import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.control.log.MetadataLog;
+import io.runflat.control.protocol.AllocateProducerIdsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterReassignmentsRequest;
+import io.runflat.control.protocol.AlterTopicConfigsRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.ControllerServices;
+import io.runflat.control.protocol.CreatePartitionsRequest;
+import io.runflat.control.protocol.DeleteTopicsRequest;
+import io.runflat.control.protocol.DirectoryStatus;
+import io.runflat.control.protocol.ElectLeadersRequest;
+import io.runflat.control.protocol.Heartbeat;
+import io.runflat.control.protocol.Outcome;
+import io.runflat.control.protocol.RegisterBrokerRequest;
+import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.testkit.fuzz.RawPeer;
 import java.util.List;
@@ -43,55 +43,55 @@ class StaleRequestTest {
 
     @ParameterizedTest
     @EnumSource
-    void refusesProposalWithStalePartitionEpoch(Action action) {
+    void rejectsProposalWithStalePartitionEpoch(Action action) {
         AlterPartitionsRequest delayed = cluster.createProposal(partitionId, action, 1, 2);
         cluster.changeIsr(partitionId, 1, 2, 3);
-        assertRefused(delayed, STALE_PARTITION_EPOCH);
+        assertRejected(delayed, STALE_PARTITION_EPOCH);
     }
 
     @ParameterizedTest
     @EnumSource
-    void refusesProposalWithStaleLeaderEpoch(Action action) {
+    void rejectsProposalWithStaleLeaderEpoch(Action action) {
         AlterPartitionsRequest delayed = cluster.createProposal(partitionId, action, 1, 2);
         cluster.crashBroker(1);
-        assertRefused(delayed, STALE_LEADER_EPOCH);
+        assertRejected(delayed, STALE_LEADER_EPOCH);
     }
 
     @ParameterizedTest
     @EnumSource
-    void refusesProposalWithStaleBrokerEpoch(Action action) {
+    void rejectsProposalWithStaleBrokerEpoch(Action action) {
         AlterPartitionsRequest delayed = cluster.createProposal(partitionId, action, 1, 2);
         cluster.restartBroker(1);
-        assertRefused(delayed, STALE_BROKER_EPOCH);
+        assertRejected(delayed, STALE_BROKER_EPOCH);
     }
 
     @ParameterizedTest
     @EnumSource
-    void refusesProposalForDeletedTopic(Action action) {
+    void rejectsProposalForDeletedTopic(Action action) {
         AlterPartitionsRequest delayed = cluster.createProposal(partitionId, action, 1, 2);
         recreateTopic();
-        assertRefused(delayed, UNKNOWN_TOPIC_ID);
+        assertRejected(delayed, UNKNOWN_TOPIC_ID);
     }
 
     @Test
-    void refusesRetryOfAppliedProposal() {
+    void rejectsRetryOfAppliedProposal() {
         cluster.changeIsr(partitionId, 1, 2);
         AlterPartitionsRequest expansion = cluster.createProposal(partitionId, Action.CHANGE_ISR, 1, 2, 3);
         cluster.send(expansion);
-        assertRefused(expansion, STALE_PARTITION_EPOCH);
+        assertRejected(expansion, STALE_PARTITION_EPOCH);
         assertThat(cluster.getPartition(partitionId).isr()).containsExactly(1, 2, 3);
     }
 
     @Test
-    void refusesAdmissionOfFollowerThatRestartedSinceItCaughtUp() {
+    void rejectsAdmissionOfFollowerThatRestartedSinceItCaughtUp() {
         cluster.changeIsr(partitionId, 1, 2);
         AlterPartitionsRequest delayed = cluster.createProposal(partitionId, Action.CHANGE_ISR, 1, 2, 3);
         cluster.restartBroker(3);
-        assertRefused(delayed, INELIGIBLE_REPLICA);
+        assertRejected(delayed, INELIGIBLE_REPLICA);
     }
 
     @Test
-    void refusesAdminRequestsForDeletedTopic() {
+    void rejectsAdminRequestsForDeletedTopic() {
         recreateTopic();
         AlterTopicConfigsRequest.Change change =
                 new AlterTopicConfigsRequest.Change("retention.ms", AlterTopicConfigsRequest.Operation.SET, "1");
@@ -113,7 +113,7 @@ class StaleRequestTest {
 
     @ParameterizedTest
     @EnumSource
-    void refusesElectionWithStaleLeaderEpochOrDeletedTopic(ElectLeadersRequest.Type type) {
+    void rejectsElectionWithStaleLeaderEpochOrDeletedTopic(ElectLeadersRequest.Type type) {
         ElectLeadersRequest delayed =
                 new ElectLeadersRequest(type, List.of(new ElectLeadersRequest.Target(partitionId, 0)), false);
         cluster.restartBroker(1);
@@ -134,29 +134,29 @@ class StaleRequestTest {
     }
 
     @Test
-    void ignoresRecoveryAnswerWithStaleEpochOrDeletedTopic() {
+    void ignoresRecoveryReplyWithStaleEpochOrDeletedTopic() {
         PartitionId single = cluster.createPartition("single", 1);
         cluster.restartBroker(1);
-        ReportPositionsRequest oldIncarnation = cluster.createAnswer(single, 1, LogPosition.EMPTY);
+        ReportPositionsRequest oldIncarnation = cluster.createReply(single, 1, LogPosition.EMPTY);
         cluster.restartBroker(1);
         assertThat(cluster.sendExpectingNoChange(oldIncarnation).error()).isEqualTo(STALE_BROKER_EPOCH);
 
-        List<ReportPositionsRequest.Answer> oldElection =
-                cluster.createAnswer(single, 1, LogPosition.EMPTY).answers();
+        List<ReportPositionsRequest.Reply> oldElection =
+                cluster.createReply(single, 1, LogPosition.EMPTY).replies();
         cluster.reportPosition(single, 1, 0, 0);
         cluster.restartBroker(1);
         cluster.sendExpectingNoChange(
                 new ReportPositionsRequest(1, cluster.getBroker(1).getEpoch(), oldElection));
         assertThat(cluster.getPartition(single).recovering()).isTrue();
 
-        ReportPositionsRequest oldTopic = cluster.createAnswer(single, 1, LogPosition.EMPTY);
+        ReportPositionsRequest oldTopic = cluster.createReply(single, 1, LogPosition.EMPTY);
         cluster.send(new DeleteTopicsRequest(List.of(single.topicId())));
         cluster.createPartition("single", 1);
         cluster.sendExpectingNoChange(oldTopic);
     }
 
     @Test
-    void refusesProducerIdsForStaleBrokerEpoch() {
+    void rejectsProducerIdsForStaleBrokerEpoch() {
         AllocateProducerIdsRequest delayed =
                 new AllocateProducerIdsRequest(1, cluster.getBroker(1).getEpoch());
         cluster.restartBroker(1);
@@ -164,7 +164,7 @@ class StaleRequestTest {
     }
 
     @Test
-    void refusesDelayedRegistrationOfOlderIncarnation() {
+    void rejectsDelayedRegistrationOfOlderIncarnation() {
         TestBroker broker = cluster.getBroker(1);
         RegisterBrokerRequest delayed = new RegisterBrokerRequest(
                 1,
@@ -208,7 +208,7 @@ class StaleRequestTest {
         cluster.createPartition("topic", 1, 2, 3);
     }
 
-    private void assertRefused(AlterPartitionsRequest request, ControllerError expected) {
+    private void assertRejected(AlterPartitionsRequest request, ControllerError expected) {
         assertThat(cluster.sendExpectingNoChange(request).errors()).containsExactly(expected);
     }
 }

@@ -3,9 +3,9 @@ package io.runflat.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PartitionId;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.ControllerError;
 import io.runflat.controller.partition.SubstituteConfig;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.ControllerError;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import java.util.List;

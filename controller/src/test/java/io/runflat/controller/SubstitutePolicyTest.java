@@ -9,14 +9,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.placement.ReassignmentPlanner;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.AlterReassignmentsRequest;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterReassignmentsRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicDefaults;
+import io.runflat.placement.ReassignmentPlanner;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -73,7 +73,7 @@ class SubstitutePolicyTest extends SubstituteFixture {
     }
 
     @Test
-    void returnDelayDoublesOnRelapseUpToItsLimit() {
+    void returnDelayDoublesOnFlappingUpToItsLimit() {
         startCluster(4);
         for (long delayMs : List.of(RETURN_DELAY_MS, 2 * RETURN_DELAY_MS, 2 * RETURN_DELAY_MS, 2 * RETURN_DELAY_MS)) {
             cluster.getBroker(3).process.pause();
@@ -88,7 +88,7 @@ class SubstitutePolicyTest extends SubstituteFixture {
     @Test
     void returnDelayOfADegradedDirectoryDoesNotDouble() {
         startCluster(4);
-        for (int relapseCount = 0; relapseCount < 3; relapseCount++) {
+        for (int flapCount = 0; flapCount < 3; flapCount++) {
             cluster.getBroker(3).directory.health = DirectoryHealth.DEGRADED;
             runForMs(300);
             changeIsr(List.of(1, 2, 4), List.of(4));

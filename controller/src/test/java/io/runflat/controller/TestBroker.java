@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.Endpoint;
-import io.runflat.controller.client.BrokerIdentity;
-import io.runflat.controller.client.BrokerLifecycle;
-import io.runflat.controller.client.MetadataListener;
-import io.runflat.controller.log.VersionStamp;
+import io.runflat.control.log.VersionStamp;
+import io.runflat.lifecycle.BrokerIdentity;
+import io.runflat.lifecycle.BrokerLifecycle;
+import io.runflat.lifecycle.MetadataListener;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.testkit.SimulatedProcess;
 import java.util.ArrayList;

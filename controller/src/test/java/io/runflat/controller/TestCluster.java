@@ -6,17 +6,17 @@ import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.client.ClusterObserver;
-import io.runflat.controller.client.ControllerClient;
+import io.runflat.control.protocol.AlterPartitionsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterPartitionsRequest.Admission;
+import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.controller.partition.SubstituteConfig;
-import io.runflat.controller.protocol.AlterPartitionsRequest;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerRequest;
-import io.runflat.controller.protocol.CreateTopicsRequest;
-import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.lifecycle.ClusterObserver;
+import io.runflat.lifecycle.ControllerClient;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicDefaults;
@@ -258,20 +258,20 @@ final class TestCluster {
         assertThat(sendProposal(partitionId, Action.CHANGE_ISR, isr)).isEqualTo(ControllerError.NONE);
     }
 
-    ReportPositionsRequest createAnswer(PartitionId partitionId, int brokerId, LogPosition position) {
-        return createAnswer(partitionId, brokerId, position, null);
+    ReportPositionsRequest createReply(PartitionId partitionId, int brokerId, LogPosition position) {
+        return createReply(partitionId, brokerId, position, null);
     }
 
-    ReportPositionsRequest createAnswer(
+    ReportPositionsRequest createReply(
             PartitionId partitionId, int brokerId, LogPosition position, Long logStartOffset) {
         TestBroker broker = getBroker(brokerId);
-        ReportPositionsRequest.Answer answer = new ReportPositionsRequest.Answer(
+        ReportPositionsRequest.Reply reply = new ReportPositionsRequest.Reply(
                 partitionId, getPartition(partitionId).leaderEpoch(), broker.directory.id, position, logStartOffset);
-        return new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer));
+        return new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(reply));
     }
 
     void reportPosition(PartitionId partitionId, int brokerId, int epoch, long offset) {
-        assertThat(send(createAnswer(partitionId, brokerId, new LogPosition(epoch, offset)))
+        assertThat(send(createReply(partitionId, brokerId, new LogPosition(epoch, offset)))
                         .error())
                 .isEqualTo(ControllerError.NONE);
     }

@@ -1,8 +1,8 @@
 package io.runflat.controller;
 
 import io.runflat.common.EventLoop;
-import io.runflat.controller.log.MetadataLog;
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.MetadataLog;
+import io.runflat.control.log.MetadataLog.Position;
 import io.runflat.testkit.SimulationScheduler;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.CreatePartitionsRequest;
-import io.runflat.controller.protocol.CreateTopicsRequest;
-import io.runflat.controller.protocol.CreateTopicsRequest.Topic;
-import io.runflat.controller.protocol.DeleteTopicsRequest;
-import io.runflat.controller.protocol.Outcome;
+import io.runflat.control.protocol.AlterTopicConfigsRequest;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Change;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Operation;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.CreatePartitionsRequest;
+import io.runflat.control.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.CreateTopicsRequest.Topic;
+import io.runflat.control.protocol.DeleteTopicsRequest;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
@@ -25,7 +25,7 @@ class TopicControlTest {
     private final TestCluster cluster = new TestCluster(3);
 
     @Test
-    void createsTopicWithBrokerDefaultsAndAnswersAfterEveryBrokerAppliedIt() {
+    void createsTopicWithBrokerDefaultsAndRespondsAfterEveryBrokerAppliedIt() {
         cluster.getBroker(3).applyDelayMs = 700;
         createTopic(new TopicDefaults(6, 3, Map.of("retention.ms", "1000")), Map.of());
 
@@ -55,7 +55,7 @@ class TopicControlTest {
     }
 
     @Test
-    void refusesEachInvalidTopicWithItsOwnError() {
+    void rejectsEachInvalidTopicWithItsOwnError() {
         cluster.createPartition("existing", 1);
         List<Topic> topics = List.of(
                 new Topic("existing", 1, 1, List.of(), Map.of()),
@@ -85,7 +85,7 @@ class TopicControlTest {
     }
 
     @Test
-    void refusesValidTopicAsUnavailableWhileAllBrokersAreFenced() {
+    void rejectsValidTopicAsUnavailableWhileAllBrokersAreFenced() {
         List.of(1, 2, 3).forEach(cluster::crashBroker);
         List<Topic> topics = List.of(
                 new Topic("placed", 1, 3, List.of(), Map.of()),
@@ -131,19 +131,19 @@ class TopicControlTest {
     }
 
     @Test
-    void answersDeletionWithoutSilentBrokerOnlyAfterFencingIt() {
+    void respondsToDeletionWithoutUnresponsiveBrokerOnlyAfterFencingIt() {
         PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
-        TestBroker silent = cluster.getBroker(3);
-        silent.process.pause();
+        TestBroker unresponsive = cluster.getBroker(3);
+        unresponsive.process.pause();
         CompletableFuture<Outcome.Response> response =
                 cluster.sendAsync(new DeleteTopicsRequest(List.of(partitionId.topicId())));
         cluster.waitUntil(response::isDone, 2_000);
         assertThat(cluster.isFenced(3)).isTrue();
 
-        silent.applyDelayMs = 500;
-        silent.process.resume();
+        unresponsive.applyDelayMs = 500;
+        unresponsive.process.resume();
         cluster.waitUntil(() -> !cluster.isFenced(3), 3_000);
-        assertThat(silent.lifecycle.getImage().topics()).isEmpty();
+        assertThat(unresponsive.lifecycle.getImage().topics()).isEmpty();
     }
 
     @Test

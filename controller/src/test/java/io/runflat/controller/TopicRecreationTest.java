@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.Endpoint;
 import io.runflat.common.TopicId;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.CreateTopicsRequest;
-import io.runflat.controller.protocol.DeleteTopicsRequest;
-import io.runflat.controller.protocol.Outcome;
-import io.runflat.controller.protocol.UnregisterBrokerRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.DeleteTopicsRequest;
+import io.runflat.control.protocol.Outcome;
+import io.runflat.control.protocol.UnregisterBrokerRequest;
 import io.runflat.metadata.TopicCreation;
 import io.runflat.metadata.TopicInfo;
 import java.util.List;
@@ -25,9 +25,9 @@ class TopicRecreationTest {
             List.of(cluster.createPartition("topic", 1, 2).topicId()));
 
     @Test
-    void refusesSuccessorUntilOneMemberOfTheIsrHasAppliedTheDeletion() {
+    void rejectsSuccessorUntilOneMemberOfTheIsrHasAppliedTheDeletion() {
         deleteWithIsolatedIsr();
-        assertCreationIsRefused();
+        assertCreationIsRejected();
 
         cluster.getBroker(2).process.resume();
         cluster.waitUntil(() -> !cluster.isFenced(2), 1_000);
@@ -73,7 +73,10 @@ class TopicRecreationTest {
         assertThat(cluster.scheduler.getNowMs() - startTimeMs).isBetween(1_000L, 2_000L);
     }
 
-    /** A refused probe fences the leader at once, but a firewall can cause one while the leader's lease of 6 s continues. */
+    /**
+     * A rejected probe fences the leader at once, but a firewall can cause one while the leader's lease of 6 s
+     * continues.
+     */
     @Test
     void acknowledgesNoDeletionDuringTheControllerLeaseOfAFencedLeader() {
         cluster.sessionTimeoutMs = 9_000;
@@ -92,7 +95,7 @@ class TopicRecreationTest {
         deleteWithIsolatedIsr();
         cluster.electController(TestCluster.SECOND_CONTROLLER);
         cluster.scheduler.runForMs(10_000);
-        assertCreationIsRefused();
+        assertCreationIsRejected();
     }
 
     @Test
@@ -104,13 +107,13 @@ class TopicRecreationTest {
         assertThat(createSuccessor().isSuccess()).isTrue();
     }
 
-    /** The controller cannot tell the refusal of a closed port from that of a firewall. */
+    /** The controller cannot tell the rejection of a closed port from that of a firewall. */
     @Test
-    void refusedProbeDoesNotReleaseTheNameButARestartDoes() {
+    void rejectedProbeDoesNotReleaseTheNameButARestartDoes() {
         cluster.crashBroker(1);
         cluster.crashBroker(2);
         cluster.send(deletion);
-        assertCreationIsRefused();
+        assertCreationIsRejected();
 
         cluster.restartBroker(2);
         assertThat(createSuccessor().isSuccess()).isTrue();
@@ -130,7 +133,7 @@ class TopicRecreationTest {
         cluster.waitUntil(() -> cluster.isFenced(1) && cluster.isFenced(2), 50);
 
         assertDeletionIsUnconfirmed();
-        assertCreationIsRefused();
+        assertCreationIsRejected();
     }
 
     @Test
@@ -163,7 +166,7 @@ class TopicRecreationTest {
         assertThat(cluster.send(deletion).outcomes()).map(Outcome::error).containsExactly(ControllerError.TIMED_OUT);
     }
 
-    private void assertCreationIsRefused() {
+    private void assertCreationIsRejected() {
         Outcome outcome =
                 cluster.sendExpectingNoChange(CREATION).results().getFirst().outcome();
         assertThat(outcome.error()).isEqualTo(ControllerError.BROKER_NOT_AVAILABLE);

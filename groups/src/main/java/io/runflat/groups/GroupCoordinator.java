@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
  * event loop.
  *
  * <p>A request is served only if the leader's epoch marker is committed and every entry below the high watermark is
- * applied, so it sees every write that any coordinator has acknowledged up to this epoch. An offset fetch needs no marker if the
- * whole log is committed, because an elected leader has every acknowledged entry.
+ * applied, so it sees every write that any coordinator has acknowledged up to this epoch. An offset fetch needs no
+ * marker if the whole log is committed, because an elected leader has every acknowledged entry.
  */
 final class GroupCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(GroupCoordinator.class);
@@ -52,7 +52,7 @@ final class GroupCoordinator {
     private final GroupLogReplayer replayer;
     private final LogWriter writer;
     private final ReadQueue reads;
-    private final ConfirmedAnswers answers;
+    private final ConfirmedResponses replies;
     private final LateCommitFilter lateCommits;
     private final ClusterClock clock;
     private final GroupMemory.Reservation storeMemory;
@@ -85,8 +85,8 @@ final class GroupCoordinator {
         this.reads = new ReadQueue(partition, loop, writer, config.commitTimeoutMs());
         this.lateCommits = new LateCommitFilter(loop, clock, replayer);
         // With a queue of their own, heartbeats do not wait behind a read that waits for a write.
-        this.answers =
-                new ConfirmedAnswers(partition, loop, new ReadQueue(partition, loop, writer, config.commitTimeoutMs()));
+        this.replies = new ConfirmedResponses(
+                partition, loop, new ReadQueue(partition, loop, writer, config.commitTimeoutMs()));
     }
 
     /** {@code onClosed} runs once the replica is deleted or its directory has failed. */
@@ -101,26 +101,26 @@ final class GroupCoordinator {
         scheduleRefresh(0);
     }
 
-    /** Runs {@code request} inline if this replica coordinates. See {@link ConfirmedAnswers} for its answer. */
-    <T> void answerRequest(
+    /** Runs {@code request} inline if this replica coordinates. See {@link ConfirmedResponses} for its response. */
+    <T> void respondToRequest(
             long arrivalNanos,
             BiConsumer<Leadership, Consumer<T>> request,
             Function<GroupError, T> createFailure,
             Consumer<T> callback) {
         serveRequest(
-                leader -> answers.runRequest(
-                        arrivalNanos, answer -> request.accept(leader, answer), createFailure, callback),
+                leader -> replies.runRequest(
+                        arrivalNanos, reply -> request.accept(leader, reply), createFailure, callback),
                 error -> callback.accept(createFailure.apply(error)));
     }
 
-    /** Like {@link #answerRequest}, once {@link LateCommitFilter} has admitted {@code write}. */
-    <T> void answerWrite(
+    /** Like {@link #respondToRequest}, once {@link LateCommitFilter} has admitted {@code write}. */
+    <T> void respondToWrite(
             LateCommitFilter.Write write,
             BiConsumer<Leadership, Consumer<T>> request,
             Function<GroupError, T> createFailure,
             Consumer<T> callback) {
         Runnable onAdmitted =
-                () -> answerRequest(loop.getClock().getMonotonicNanos(), request, createFailure, result -> {
+                () -> respondToRequest(loop.getClock().getMonotonicNanos(), request, createFailure, result -> {
                     lateCommits.completeWrite(write);
                     callback.accept(result);
                 });
@@ -128,28 +128,30 @@ final class GroupCoordinator {
                 write, onAdmitted, () -> callback.accept(createFailure.apply(GroupError.COORDINATOR_NOT_AVAILABLE)));
     }
 
-    /** Runs exactly one of the two arguments, inline. A heartbeat succeeds during loading, so that needs evidence too. */
-    private void serveRequest(Consumer<Leadership> request, Consumer<GroupError> onRefused) {
+    /**
+     * Runs exactly one of the two arguments, inline. A heartbeat succeeds during loading, so that needs evidence too.
+     */
+    private void serveRequest(Consumer<Leadership> request, Consumer<GroupError> onRejected) {
         boolean caughtUp = refreshState();
         if (leadership != null && caughtUp) {
             request.accept(leadership);
         } else {
-            onRefused.accept(getRefusalError());
+            onRejected.accept(getRejectionError());
         }
     }
 
     /** Like {@link #serveRequest}, for a request that only reads the store. */
-    private void serveRead(Runnable read, Consumer<GroupError> onRefused) {
+    private void serveRead(Runnable read, Consumer<GroupError> onRejected) {
         if (refreshState()
                 && (leadership != null
                         || (isLeader() && partition.getHighWatermark() == partition.getLogEndOffset()))) {
             read.run();
         } else {
-            onRefused.accept(getRefusalError());
+            onRejected.accept(getRejectionError());
         }
     }
 
-    private GroupError getRefusalError() {
+    private GroupError getRejectionError() {
         if (isLeader()) {
             return partition.isLeadershipConfirmed()
                     ? GroupError.COORDINATOR_LOAD_IN_PROGRESS
@@ -203,7 +205,7 @@ final class GroupCoordinator {
             lateCommits.recordReelection();
         }
         wasLeader = isLeader();
-        boolean eligible = wasLeader && partition.isMarkerCommitted();
+        boolean eligible = wasLeader && partition.isEpochMarkerCommitted();
         if (leadership != null
                 && (!eligible || leadership.leaderEpoch() != partition.getInfo().leaderEpoch())) {
             LOG.debug(

@@ -2,7 +2,6 @@ package io.runflat.groups;
 
 import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.client.ControllerChannel;
 import io.runflat.groups.LateCommitFilter.Write;
 import io.runflat.groups.LateCommitFilter.WriteKind;
 import io.runflat.groups.listing.GroupLister;
@@ -24,6 +23,7 @@ import io.runflat.groups.model.ListingRequest;
 import io.runflat.groups.model.MemberIdentity;
 import io.runflat.groups.model.SyncRequest;
 import io.runflat.groups.model.SyncResult;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.TopicCreation;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
@@ -43,8 +43,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The broker's consumer groups. Thread-safe.
  *
- * <p>Each callback runs exactly once, on a shard's event loop and never inline, except in {@link #findCoordinators}. Requests for one group from one thread
- * take effect in call order.
+ * <p>Each callback runs exactly once, on a shard's event loop and never inline, except in {@link #findCoordinators}.
+ * Requests for one group from one thread take effect in call order.
  */
 public final class GroupCoordinators {
     private final Shards shards;
@@ -104,7 +104,7 @@ public final class GroupCoordinators {
     public void joinGroup(JoinRequest request, Consumer<JoinResult> callback) {
         submitMemberRequest(
                 request.groupId(),
-                (leader, answer) -> leader.groups().joinGroup(request, answer),
+                (leader, reply) -> leader.groups().joinGroup(request, reply),
                 error -> JoinResult.createFailure(error, request.member().memberId()),
                 callback);
     }
@@ -113,12 +113,15 @@ public final class GroupCoordinators {
     public void syncGroup(SyncRequest request, Consumer<SyncResult> callback) {
         submitMemberRequest(
                 request.groupId(),
-                (leader, answer) -> leader.groups().syncGroup(request, answer),
+                (leader, reply) -> leader.groups().syncGroup(request, reply),
                 SyncResult::createFailure,
                 callback);
     }
 
-    /** Runs {@code callback} once the caller's earlier requests for the group have taken effect, even if they still wait. */
+    /**
+     * Runs {@code callback} once the caller's earlier requests for the group have taken effect, even if they still
+     * wait.
+     */
     public void runAfterRequests(String groupId, Runnable callback) {
         routeRequest(groupId, _ -> callback.run(), _ -> callback.run());
     }
@@ -126,7 +129,7 @@ public final class GroupCoordinators {
     public void sendHeartbeat(String groupId, MemberIdentity member, int generation, Consumer<GroupError> callback) {
         submitMemberRequest(
                 groupId,
-                (leader, answer) -> answer.accept(leader.groups().processHeartbeat(groupId, member, generation)),
+                (leader, reply) -> reply.accept(leader.groups().processHeartbeat(groupId, member, generation)),
                 Function.identity(),
                 callback);
     }
@@ -135,7 +138,7 @@ public final class GroupCoordinators {
             String groupId, List<MemberIdentity> members, Consumer<ItemErrors<MemberIdentity>> callback) {
         submitMemberRequest(
                 groupId,
-                (leader, answer) -> answer.accept(leader.groups().leaveGroup(groupId, members)),
+                (leader, reply) -> reply.accept(leader.groups().leaveGroup(groupId, members)),
                 ItemErrors::createUniform,
                 callback);
     }
@@ -149,7 +152,7 @@ public final class GroupCoordinators {
                         request.generation(),
                         request.offsets().keySet(),
                         origin),
-                (leader, answer) -> leader.offsets().commitOffsets(request, answer),
+                (leader, reply) -> leader.offsets().commitOffsets(request, reply),
                 ItemErrors::createUniform,
                 callback);
     }
@@ -163,8 +166,9 @@ public final class GroupCoordinators {
     }
 
     /**
-     * Like {@link #fetchOffsets}, but replaces each requested position in a deleted topic with the log start of its successor. It fails
-     * retriably if a partition's leader returns no committed log start, because a consumer can skip records from any other offset.
+     * Like {@link #fetchOffsets}, but replaces each requested position in a deleted topic with the log start of its
+     * successor. It fails retriably if a partition's leader returns no committed log start, because a consumer can skip
+     * records from any other offset.
      */
     public void fetchValidatedOffsets(
             String groupId, Predicate<PartitionId> isRequested, Consumer<GroupOffsets> callback) {
@@ -188,8 +192,9 @@ public final class GroupCoordinators {
     }
 
     /**
-     * Returns -1 for a deleted topic. A member that reads no record commits this epoch, which identifies the topic after another
-     * recreation. Its validation detects no truncation, because OffsetForLeaderEpoch returns no offset below the log start.
+     * Returns -1 for a deleted topic. A member that reads no record commits this epoch, which identifies the topic
+     * after another recreation. Its validation detects no truncation, because OffsetForLeaderEpoch returns no offset
+     * below the log start.
      */
     private int findFirstLeaderEpoch(PartitionId partitionId) {
         TopicInfo topic = shards.getImage().topics().get(partitionId.topicId());
@@ -203,12 +208,12 @@ public final class GroupCoordinators {
             CommitOrigin origin,
             Consumer<ItemErrors<PartitionId>> callback) {
         if (groupId.isEmpty()) {
-            refuseRequest(GroupError.INVALID_GROUP_ID, error -> callback.accept(ItemErrors.createUniform(error)));
+            rejectRequest(GroupError.INVALID_GROUP_ID, error -> callback.accept(ItemErrors.createUniform(error)));
             return;
         }
         submitWrite(
                 new Write(WriteKind.OFFSET_DELETION, groupId, /* generation= */ -1, partitions, origin),
-                (leader, answer) -> leader.offsets().deleteOffsets(groupId, partitions, answer),
+                (leader, reply) -> leader.offsets().deleteOffsets(groupId, partitions, reply),
                 ItemErrors::createUniform,
                 callback);
     }
@@ -216,7 +221,7 @@ public final class GroupCoordinators {
     public void describeGroup(String groupId, Consumer<GroupDescription> callback) {
         submitRequest(
                 groupId,
-                (leader, answer) -> answer.accept(leader.groups().describeGroup(groupId)),
+                (leader, reply) -> reply.accept(leader.groups().describeGroup(groupId)),
                 GroupDescription::createFailure,
                 callback);
     }
@@ -225,19 +230,22 @@ public final class GroupCoordinators {
     public void deleteGroup(String groupId, CommitOrigin origin, Consumer<GroupError> callback) {
         submitWrite(
                 new Write(WriteKind.GROUP_DELETION, groupId, /* generation= */ -1, List.of(), origin),
-                (leader, answer) -> leader.groups().deleteGroup(groupId, answer),
+                (leader, reply) -> leader.groups().deleteGroup(groupId, reply),
                 Function.identity(),
                 callback);
     }
 
-    /** Returns this broker's part of a listing of all groups. Fails unless every offsets partition has a reachable coordinator. */
+    /**
+     * Returns this broker's part of a listing of all groups. Fails unless every offsets partition has a reachable
+     * coordinator.
+     */
     public void listGroups(ListingRequest request, Consumer<GroupListing> callback) {
         lister.listGroups(request, callback);
     }
 
     /**
-     * Returns up to {@code maxCount} committed offsets of the groups that {@code shard} coordinates. For monitoring only,
-     * because a replaced coordinator may return outdated ones. Call on that shard's loop.
+     * Returns up to {@code maxCount} committed offsets of the groups that {@code shard} coordinates. For monitoring
+     * only, because a replaced coordinator may return outdated ones. Call on that shard's loop.
      */
     public List<GroupPosition> listPositions(Shard shard, int maxCount) {
         return coordinatorsByShard.get(shard.getIndex()).listPositions(maxCount);
@@ -246,7 +254,7 @@ public final class GroupCoordinators {
     private void listPartition(PartitionId partitionId, boolean includeGroups, Consumer<GroupListing> callback) {
         submitPartitionRequest(
                 partitionId,
-                (leader, answer) -> answer.accept(new GroupListing(
+                (leader, reply) -> reply.accept(new GroupListing(
                         GroupError.NONE, includeGroups ? leader.groups().listGroups() : List.of())),
                 GroupListing::createFailure,
                 callback);
@@ -259,7 +267,7 @@ public final class GroupCoordinators {
             Function<GroupError, T> createFailure,
             Consumer<T> callback) {
         if (groupId.isEmpty()) {
-            refuseRequest(GroupError.INVALID_GROUP_ID, error -> callback.accept(createFailure.apply(error)));
+            rejectRequest(GroupError.INVALID_GROUP_ID, error -> callback.accept(createFailure.apply(error)));
         } else {
             submitRequest(groupId, request, createFailure, callback);
         }
@@ -282,7 +290,7 @@ public final class GroupCoordinators {
         long arrivalNanos = shards.getShards().getFirst().getLoop().getClock().getMonotonicNanos();
         routeToPartition(
                 partitionId,
-                coordinator -> coordinator.answerRequest(arrivalNanos, request, createFailure, callback),
+                coordinator -> coordinator.respondToRequest(arrivalNanos, request, createFailure, callback),
                 error -> callback.accept(createFailure.apply(error)));
     }
 
@@ -293,18 +301,18 @@ public final class GroupCoordinators {
             Consumer<T> callback) {
         routeRequest(
                 write.groupId(),
-                coordinator -> coordinator.answerWrite(write, request, createFailure, callback),
+                coordinator -> coordinator.respondToWrite(write, request, createFailure, callback),
                 error -> callback.accept(createFailure.apply(error)));
     }
 
-    private void routeRequest(String groupId, Consumer<GroupCoordinator> request, Consumer<GroupError> onRefused) {
-        routeToPartition(OffsetsTopic.findPartitionId(shards.getImage(), groupId), request, onRefused);
+    private void routeRequest(String groupId, Consumer<GroupCoordinator> request, Consumer<GroupError> onRejected) {
+        routeToPartition(OffsetsTopic.findPartitionId(shards.getImage(), groupId), request, onRejected);
     }
 
     private void routeToPartition(
-            @Nullable PartitionId partitionId, Consumer<GroupCoordinator> request, Consumer<GroupError> onRefused) {
+            @Nullable PartitionId partitionId, Consumer<GroupCoordinator> request, Consumer<GroupError> onRejected) {
         if (partitionId == null) {
-            refuseRequest(GroupError.NOT_COORDINATOR, onRefused);
+            rejectRequest(GroupError.NOT_COORDINATOR, onRejected);
             return;
         }
         Shard shard = shards.getShard(partitionId);
@@ -312,14 +320,14 @@ public final class GroupCoordinators {
             GroupCoordinator coordinator =
                     coordinatorsByShard.get(shard.getIndex()).findCoordinator(partitionId);
             if (coordinator == null) {
-                onRefused.accept(GroupError.NOT_COORDINATOR);
+                onRejected.accept(GroupError.NOT_COORDINATOR);
             } else {
                 request.accept(coordinator);
             }
         });
     }
 
-    private void refuseRequest(GroupError error, Consumer<GroupError> onRefused) {
-        shards.getShards().getFirst().getLoop().execute(() -> onRefused.accept(error));
+    private void rejectRequest(GroupError error, Consumer<GroupError> onRejected) {
+        shards.getShards().getFirst().getLoop().execute(() -> onRejected.accept(error));
     }
 }

@@ -4,7 +4,7 @@ import io.runflat.common.ClusterClock;
 import io.runflat.common.EventLoop;
 import io.runflat.common.LatestTimes;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.client.RequestOrigin;
+import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.groups.log.GroupLogReplayer;
 import io.runflat.groups.log.StoredGroup;
 import io.runflat.groups.model.CommitOrigin;
@@ -19,9 +19,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a commit or deletion of offsets that its client has abandoned from overwriting a later one. Such a write has no sequence
- * number, but it was sent during its connection's silence. If another connection has written one of its offsets since that started,
- * it is applied only if its client still waits for it. Owned by the shard's event loop.
+ * Keeps a commit or deletion of offsets that its client has abandoned from overwriting a later one. Such a write has no
+ * sequence number, but it was sent during its connection's idle time. If another connection has written one of its
+ * offsets since that started, it is applied only if its client still waits for it. Owned by the shard's event loop.
  */
 final class LateCommitFilter {
     private static final int MAX_DELETION_TIME_COUNT = 1_024;
@@ -32,7 +32,10 @@ final class LateCommitFilter {
         GROUP_DELETION
     }
 
-    /** {@code partitionIds} is empty for {@link WriteKind#GROUP_DELETION}. {@code generation} is negative unless a member commits. */
+    /**
+     * {@code partitionIds} is empty for {@link WriteKind#GROUP_DELETION}. {@code generation} is negative unless a
+     * member commits.
+     */
     record Write(
             WriteKind kind,
             String groupId,
@@ -95,9 +98,9 @@ final class LateCommitFilter {
             Write write = queued.write();
             RequestOrigin request = write.origin().request();
             boolean connected = request.isConnected().getAsBoolean();
-            // A client that has closed may have received none of the responses that shortened the silence.
+            // A client that has closed may have received none of the responses that shortened the idle time.
             long earliestSendMs = Math.max(
-                    connected ? getSilenceStartMs(request) : connection.getSilenceStartMs(), getMinSendTimeMs(write));
+                    connected ? getIdleStartMs(request) : connection.getIdleStartMs(), getMinSendTimeMs(write));
             boolean conflicting = hasConflict(write, earliestSendMs);
             long delayNanos = request.getCloseDeadlineNanos() - loop.getClock().getMonotonicNanos();
             // A consumer may exit without waiting for its last commit. An admin client waits for its deletion.
@@ -129,7 +132,7 @@ final class LateCommitFilter {
         long endMs = clock.estimateWriteTimeMs();
         var writer = LastWriters.Writer.createBetween(
                 write.origin().period(), startMs, endMs, loop.getClock().getMonotonicMs() - monotonicStartMs);
-        writer.connection().addCommit(getSilenceStartMs(write.origin().request()), writer.startMs(), writer.endMs());
+        writer.connection().addCommit(getIdleStartMs(write.origin().request()), writer.startMs(), writer.endMs());
         if (write.kind() == WriteKind.COMMIT) {
             for (PartitionId partitionId : write.partitionIds()) {
                 lastWriters.recordWriter(write.groupId(), partitionId, writer);
@@ -139,7 +142,10 @@ final class LateCommitFilter {
         }
     }
 
-    /** Returns whether {@code write} has waited in this broker during a newer one. Its client may have timed out without closing. */
+    /**
+     * Returns whether {@code write} has waited in this broker during a newer one. Its client may have timed out without
+     * closing.
+     */
     private boolean isOvertaken(Write write) {
         long concurrencyEndMs = toClusterTimeMs(write.origin().request().getConcurrencyEndNanos());
         return clock.estimateWriteTimeMs() > concurrencyEndMs && hasConflict(write, concurrencyEndMs);
@@ -159,8 +165,8 @@ final class LateCommitFilter {
                 : Math.max(minSendTimeMs, generationStartMs);
     }
 
-    private long getSilenceStartMs(RequestOrigin request) {
-        return toClusterTimeMs(request.readTimeNanos() - request.silenceNanos());
+    private long getIdleStartMs(RequestOrigin request) {
+        return toClusterTimeMs(request.readTimeNanos() - request.idleTimeNanos());
     }
 
     private long toClusterTimeMs(long monotonicNanos) {
@@ -168,7 +174,10 @@ final class LateCommitFilter {
         return clock.estimateWriteTimeMs() - TimeUnit.NANOSECONDS.toMillis(ageNanos);
     }
 
-    /** Returns whether {@code write} could overwrite what another connection is writing, or has written after {@code sinceMs}. */
+    /**
+     * Returns whether {@code write} could overwrite what another connection is writing, or has written after
+     * {@code sinceMs}.
+     */
     private boolean hasConflict(Write write, long sinceMs) {
         String groupId = write.groupId();
         StoredGroup stored = replayer.getStore().findGroup(groupId);
@@ -198,7 +207,10 @@ final class LateCommitFilter {
         return false;
     }
 
-    /** {@code timeMs} is that of the last commit of {@code partitionId}, or of the group's last deletion if that is null. */
+    /**
+     * {@code timeMs} is that of the last commit of {@code partitionId}, or of the group's last deletion if that is
+     * null.
+     */
     private boolean isConflictingTime(Write write, @Nullable PartitionId partitionId, long timeMs, long sinceMs) {
         return timeMs > sinceMs
                 && !lastWriters.isOwnWrite(

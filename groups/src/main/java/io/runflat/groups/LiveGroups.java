@@ -104,9 +104,9 @@ final class LiveGroups {
         if (group != null) {
             return group.processLeave(members);
         }
-        Map<MemberIdentity, GroupError> refused = new HashMap<>();
-        members.forEach(member -> refused.put(member, GroupError.UNKNOWN_MEMBER_ID));
-        return new ItemErrors<>(GroupError.NONE, refused);
+        Map<MemberIdentity, GroupError> rejected = new HashMap<>();
+        members.forEach(member -> rejected.put(member, GroupError.UNKNOWN_MEMBER_ID));
+        return new ItemErrors<>(GroupError.NONE, rejected);
     }
 
     GroupDescription describeGroup(String groupId) {

@@ -68,39 +68,39 @@ final class OffsetManager {
             return;
         }
         long nowMs = clock.estimateWriteTimeMs();
-        Map<PartitionId, GroupError> refused = new HashMap<>();
+        Map<PartitionId, GroupError> rejected = new HashMap<>();
         List<StoredOffset> accepted = new ArrayList<>();
         request.offsets().forEach((partitionId, offset) -> {
             if (ByteBufUtil.utf8Bytes(offset.metadata()) > config.maxOffsetMetadataBytes()) {
-                refused.put(partitionId, GroupError.OFFSET_METADATA_TOO_LARGE);
+                rejected.put(partitionId, GroupError.OFFSET_METADATA_TOO_LARGE);
             } else {
                 accepted.add(new StoredOffset(partitionId, offset, nowMs, request.retentionMs()));
             }
         });
         if (accepted.isEmpty()) {
-            callback.accept(new ItemErrors<>(GroupError.NONE, refused));
+            callback.accept(new ItemErrors<>(GroupError.NONE, rejected));
             return;
         }
-        refuseNewOffsetsAtLimit(request.groupId(), accepted, refused);
+        rejectNewOffsetsAtLimit(request.groupId(), accepted, rejected);
         if (accepted.isEmpty()) {
-            callback.accept(new ItemErrors<>(GroupError.MESSAGE_TOO_LARGE, refused));
+            callback.accept(new ItemErrors<>(GroupError.MESSAGE_TOO_LARGE, rejected));
         } else {
             writeCommit(
                     new OffsetCommit(request.groupId(), accepted),
-                    error -> callback.accept(new ItemErrors<>(error, refused)));
+                    error -> callback.accept(new ItemErrors<>(error, rejected)));
         }
     }
 
-    /** Moves the group's new partitions from {@code offsets} to {@code refused} unless the whole commit fits. */
-    private void refuseNewOffsetsAtLimit(
-            String groupId, List<StoredOffset> offsets, Map<PartitionId, GroupError> refused) {
+    /** Moves the group's new partitions from {@code offsets} to {@code rejected} unless the whole commit fits. */
+    private void rejectNewOffsetsAtLimit(
+            String groupId, List<StoredOffset> offsets, Map<PartitionId, GroupError> rejected) {
         StoredGroup stored = replayer.getStore().findGroup(groupId);
         long growthBytes = StoredGroup.estimateGrowth(stored, new OffsetCommit(groupId, offsets));
         if (!memory.admitGrowth(growthBytes, !liveGroups.hasGroup(groupId))) {
             offsets.removeIf(offset -> {
                 boolean isNew = stored == null || !stored.hasOffset(offset.partitionId());
                 if (isNew) {
-                    refused.put(offset.partitionId(), GroupError.MESSAGE_TOO_LARGE);
+                    rejected.put(offset.partitionId(), GroupError.MESSAGE_TOO_LARGE);
                 }
                 return isNew;
             });
@@ -132,18 +132,18 @@ final class OffsetManager {
             return;
         }
         Predicate<String> subscribed = group == null ? _ -> false : group.getSubscriptionFilter();
-        Map<PartitionId, GroupError> refused = new HashMap<>();
+        Map<PartitionId, GroupError> rejected = new HashMap<>();
         List<PartitionId> accepted = new ArrayList<>();
         for (PartitionId partitionId : partitions) {
             TopicInfo topic = shard.getImage().topics().get(partitionId.topicId());
             if (topic != null && subscribed.test(topic.name())) {
-                refused.put(partitionId, GroupError.GROUP_SUBSCRIBED_TO_TOPIC);
+                rejected.put(partitionId, GroupError.GROUP_SUBSCRIBED_TO_TOPIC);
             } else {
                 accepted.add(partitionId);
             }
         }
         writer.writeChange(
-                new OffsetDeletion(groupId, accepted), error -> callback.accept(new ItemErrors<>(error, refused)));
+                new OffsetDeletion(groupId, accepted), error -> callback.accept(new ItemErrors<>(error, rejected)));
     }
 
     /** Removes expired offsets, the offsets of deleted topics, and groups that have nothing left. */

@@ -2,12 +2,12 @@ package io.runflat.groups;
 
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.CreateTopicsRequest;
-import io.runflat.controller.protocol.Outcome;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.groups.model.CoordinatorLookup;
 import io.runflat.groups.model.GroupConfig;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;

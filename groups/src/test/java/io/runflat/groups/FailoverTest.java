@@ -65,7 +65,7 @@ class FailoverTest {
     }
 
     @Test
-    void refusesRequestsOnClosedReplica() {
+    void rejectsRequestsOnClosedReplica() {
         var join = first.startJoin();
         cluster.runForMs(10);
         log.replicas.getFirst().close();
@@ -107,7 +107,7 @@ class FailoverTest {
     }
 
     @Test
-    void refusesFetchOnReplacedLeader() {
+    void rejectsFetchOnReplacedLeader() {
         cluster.commitOffset(ORDERS_0, 5);
         log.replicas.getFirst().frozen = true;
         cluster.moveCoordinator(1);
@@ -116,7 +116,7 @@ class FailoverTest {
     }
 
     @Test
-    void fetchesOffsetsWhileThePartitionRefusesWrites() {
+    void fetchesOffsetsWhileThePartitionRejectsWrites() {
         cluster.commitOffset(ORDERS_0, 5);
         log.appendError = PartitionError.NOT_ENOUGH_REPLICAS;
 
@@ -204,7 +204,7 @@ class FailoverTest {
 
     /** The new leader has applied its whole log, but cannot commit its marker. */
     @Test
-    void fetchesOffsetsAfterAnElectionWhileThePartitionRefusesWrites() {
+    void fetchesOffsetsAfterAnElectionWhileThePartitionRejectsWrites() {
         cluster.commitOffset(ORDERS_0, 5);
         cluster.runForMs(10);
         log.appendError = PartitionError.NOT_ENOUGH_REPLICAS;
@@ -215,7 +215,7 @@ class FailoverTest {
     }
 
     @Test
-    void replacedLeaderWithoutACommittedMarkerRefusesAFetch() {
+    void replacedLeaderWithoutACommittedMarkerRejectsAFetch() {
         cluster.commitOffset(ORDERS_0, 5);
         cluster.suspendCoordinator(1);
         log.replicas.get(1).frozen = true;
@@ -228,7 +228,7 @@ class FailoverTest {
 
     @Test
     @ExpectedToFail(value = "no-offset-fetch-with-an-uncommitted-log-end", withExceptions = AssertionError.class)
-    void fetchesOffsetsAboveTheKnownHighWatermarkWhileThePartitionRefusesWrites() {
+    void fetchesOffsetsAboveTheKnownHighWatermarkWhileThePartitionRejectsWrites() {
         electLeaderThatMissedTheCommitOf(5);
         cluster.runForMs(10_000);
 

@@ -23,7 +23,7 @@ final class FakeLog {
     long startOffset;
     long maxCommittedStartOffset = Long.MAX_VALUE;
     long highWatermark;
-    boolean markerCommitted = true;
+    boolean epochMarkerCommitted = true;
 
     /** Unless {@link PartitionError#NONE}, appends fail with this and write nothing. */
     PartitionError appendError = PartitionError.NONE;
@@ -97,7 +97,7 @@ final class FakeLog {
 
     void commitAll() {
         highWatermark = batches.size();
-        markerCommitted = true;
+        epochMarkerCommitted = true;
         updateReplicas();
         completeAppends(PartitionError.NONE);
     }
@@ -114,7 +114,7 @@ final class FakeLog {
     void electLeader(int brokerId, int retainedCount) {
         leader = brokerId;
         leaderEpoch++;
-        markerCommitted = false;
+        epochMarkerCommitted = false;
         batches.subList((int) Math.min(batches.size(), highWatermark + retainedCount), batches.size())
                 .clear();
         updateReplicas();

@@ -35,7 +35,7 @@ final class FakeReplica extends InMemoryPartition {
             info = log.getInfo();
             startOffset = log.startOffset;
             highWatermark = log.highWatermark;
-            markerCommitted = log.markerCommitted;
+            epochMarkerCommitted = log.epochMarkerCommitted;
             notifyListeners();
         }
     }

@@ -26,11 +26,11 @@ public abstract class InMemoryPartition implements Partition {
     public ReadStatus readStatus = ReadStatus.OK;
     public OffsetRange lostRange;
     public DirectoryId directoryId = DirectoryId.NONE;
-    public boolean markerCommitted = true;
+    public boolean epochMarkerCommitted = true;
     public boolean leadershipConfirmed = true;
 
-    /** Whether the followers answer. A replaced leader gets no answer, and keeps its lease for a while. */
-    public boolean followersAnswer = true;
+    /** Whether the followers answer. A replaced leader gets no response, and keeps its lease for a while. */
+    public boolean followersRespond = true;
 
     public boolean leadershipExpected;
     public boolean lookupsStalled;
@@ -94,12 +94,12 @@ public abstract class InMemoryPartition implements Partition {
 
     @Override
     public boolean confirmLeadershipAfter(long timeNanos) {
-        return isLeadershipConfirmed() && followersAnswer;
+        return isLeadershipConfirmed() && followersRespond;
     }
 
     @Override
-    public boolean isMarkerCommitted() {
-        return isLeader() && markerCommitted;
+    public boolean isEpochMarkerCommitted() {
+        return isLeader() && epochMarkerCommitted;
     }
 
     @Override

@@ -27,7 +27,7 @@ class MemoryLimitTest {
     private final TestMember member = new TestMember(cluster);
 
     @Test
-    void refusesNewGroupsButLetsExistingOnesGrow() {
+    void rejectsNewGroupsButLetsExistingOnesGrow() {
         completeRebalance(member);
         List<GroupError> errors = commitLargeOffsets(1_000, true);
 
@@ -38,7 +38,7 @@ class MemoryLimitTest {
     }
 
     @Test
-    void refusesJoinOfNewGroupUntilAnotherIsDeleted() {
+    void rejectsJoinOfNewGroupUntilAnotherIsDeleted() {
         commitLargeOffsets(1_000, false);
         assertThat(member.joinGroup().error()).isEqualTo(GroupError.GROUP_MAX_SIZE_REACHED);
 
@@ -93,7 +93,7 @@ class MemoryLimitTest {
     }
 
     @Test
-    void refusesAssignmentWhoseStoredCopyDoesNotFit() {
+    void rejectsAssignmentWhoseStoredCopyDoesNotFit() {
         completeRebalance(member);
         commitLargeOffsets(1_000, true);
         member.metadata = new byte[MEMORY_BYTES / 5];

@@ -39,7 +39,7 @@ class OffsetsTest {
     }
 
     @Test
-    void refusesNonMemberWhileGroupHasMembers() {
+    void rejectsNonMemberWhileGroupHasMembers() {
         completeRebalance(member);
         assertThat(cluster.commitOffset(ORDERS_0, 5)).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
         member.leaveGroup();
@@ -75,7 +75,7 @@ class OffsetsTest {
     }
 
     @Test
-    void refusesOnlyPartitionWithOversizedMetadata() {
+    void rejectsOnlyPartitionWithOversizedMetadata() {
         CommittedOffset largest = new CommittedOffset(1, 7, "é".repeat(2_048));
         CommittedOffset oversized = new CommittedOffset(1, 7, "é".repeat(2_049));
         ItemErrors<PartitionId> errors = commitOffsets(-1, Map.of(ORDERS_0, largest, ORDERS_1, oversized));
@@ -102,7 +102,7 @@ class OffsetsTest {
         completeRebalance(member);
         member.commitOffset(ORDERS_0, 5);
         member.commitOffset(AUDIT_0, 6);
-        assertThat(deleteOffsets().refusedItems()).isEqualTo(Map.of(ORDERS_0, GroupError.GROUP_SUBSCRIBED_TO_TOPIC));
+        assertThat(deleteOffsets().rejectedItems()).isEqualTo(Map.of(ORDERS_0, GroupError.GROUP_SUBSCRIBED_TO_TOPIC));
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 5L));
     }
 
@@ -110,11 +110,11 @@ class OffsetsTest {
     void protectsAllOffsetsIfSubscriptionIsMalformed() {
         member.metadata = new byte[] {0, 0, 0, 0, 0, 9, -1, -1};
         completeRebalance(member);
-        assertThat(deleteOffsets().refusedItems()).containsOnlyKeys(ORDERS_0, AUDIT_0);
+        assertThat(deleteOffsets().rejectedItems()).containsOnlyKeys(ORDERS_0, AUDIT_0);
     }
 
     @Test
-    void refusesOffsetDeletionForActiveGroupOfOtherProtocolType() {
+    void rejectsOffsetDeletionForActiveGroupOfOtherProtocolType() {
         member.protocolType = "connect";
         completeRebalance(member);
         assertThat(deleteOffsets().error()).isEqualTo(GroupError.NON_EMPTY_GROUP);

@@ -3,8 +3,8 @@ package io.runflat.groups;
 import static io.runflat.groups.GroupCluster.startCall;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.Outcome;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.groups.model.CoordinatorLookup;
 import io.runflat.groups.model.GroupError;
 import io.runflat.metadata.PartitionInfo;
@@ -33,7 +33,7 @@ class OffsetsTopicTest {
     }
 
     @Test
-    void reportsRefusedCreationAndRetriesAfterDelay() {
+    void reportsRejectedCreationAndRetriesAfterDelay() {
         cluster.offsetsTopicExists = false;
         cluster.creationOutcome = new Outcome(ControllerError.INVALID_REPLICATION_FACTOR, "only 1 broker");
         for (int count = 0; count < 3; count++) {

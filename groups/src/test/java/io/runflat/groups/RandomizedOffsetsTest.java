@@ -25,7 +25,7 @@ class RandomizedOffsetsTest {
     private final Map<PartitionId, Long> observedOffsets = new HashMap<>();
     private GroupCluster cluster;
     private RandomGenerator random;
-    private int unansweredCount;
+    private int pendingCount;
     private int fetchCount;
 
     static LongStream createSeeds() {
@@ -55,19 +55,19 @@ class RandomizedOffsetsTest {
         cluster.runForMs(10_000);
 
         verifyOffsets(Map.copyOf(observedOffsets), cluster.fetchFromBroker(3));
-        assertThat(unansweredCount).isZero();
+        assertThat(pendingCount).isZero();
         assertThat(fetchCount).isGreaterThan(10);
         assertThat(cluster.log.startOffset).isPositive();
     }
 
     private void commitOffset(PartitionId partitionId, long offset) {
-        unansweredCount++;
+        pendingCount++;
         cluster.getLeader()
                 .commitOffsets(
                         GroupCluster.createCommit(MemberIdentity.NONE, -1, partitionId, offset),
                         cluster.createOrigin(),
                         errors -> {
-                            unansweredCount--;
+                            pendingCount--;
                             if (errors.error() == GroupError.NONE) {
                                 observedOffsets.merge(partitionId, offset, Math::max);
                             }
@@ -76,9 +76,9 @@ class RandomizedOffsetsTest {
 
     private void fetchOffsets(int brokerId) {
         Map<PartitionId, Long> minimums = Map.copyOf(observedOffsets);
-        unansweredCount++;
+        pendingCount++;
         cluster.getBroker(brokerId).fetchOffsets(GROUP_ID, result -> {
-            unansweredCount--;
+            pendingCount--;
             if (result.error() == GroupError.NONE) {
                 fetchCount++;
                 verifyOffsets(minimums, result);

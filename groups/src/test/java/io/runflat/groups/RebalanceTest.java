@@ -164,7 +164,7 @@ class RebalanceTest {
     }
 
     @Test
-    void answersSupersededJoin() {
+    void respondsToSupersededJoin() {
         completeRebalance(first, second);
         var superseded = first.startJoin();
         var retry = first.startJoin();
@@ -183,7 +183,7 @@ class RebalanceTest {
     }
 
     @Test
-    void refusesIncompatibleMemberWithoutRebalance() {
+    void rejectsIncompatibleMemberWithoutRebalance() {
         third.protocolNames = List.of();
         assertThat(third.joinGroup().error()).isEqualTo(GroupError.INCONSISTENT_GROUP_PROTOCOL);
         completeRebalance(first);
@@ -196,7 +196,7 @@ class RebalanceTest {
     }
 
     @Test
-    void refusesSessionTimeoutOutOfRange() {
+    void rejectsSessionTimeoutOutOfRange() {
         first.sessionTimeoutMs = 5_999;
         second.sessionTimeoutMs = 60_001;
         assertThat(first.joinGroup().error()).isEqualTo(GroupError.INVALID_SESSION_TIMEOUT);
@@ -204,7 +204,7 @@ class RebalanceTest {
     }
 
     @Test
-    void refusesMemberBeyondMaxGroupSize() {
+    void rejectsMemberBeyondMaxGroupSize() {
         completeRebalance(first, second, third);
         assertThat(new TestMember(cluster).joinGroup().error()).isEqualTo(GroupError.GROUP_MAX_SIZE_REACHED);
         completeRebalance(first, second, third);
@@ -212,7 +212,7 @@ class RebalanceTest {
     }
 
     @Test
-    void refusesWrongGenerationAndProtocolType() {
+    void rejectsWrongGenerationAndProtocolType() {
         completeRebalance(first);
         first.protocolType = "connect";
         assertThat(first.syncGroup().error()).isEqualTo(GroupError.INCONSISTENT_GROUP_PROTOCOL);
@@ -227,7 +227,7 @@ class RebalanceTest {
         MemberIdentity unknown = new MemberIdentity("unknown", null);
         ItemErrors<MemberIdentity> errors = cluster.runCall(callback -> cluster.getLeader()
                 .leaveGroup(GROUP_ID, List.of(first.getIdentity(), unknown, second.getIdentity()), callback));
-        assertThat(errors.refusedItems()).containsOnlyKeys(unknown);
+        assertThat(errors.rejectedItems()).containsOnlyKeys(unknown);
         assertThat(third.joinGroup().generation()).isEqualTo(2);
         assertThat(third.lastJoin.members()).hasSize(1);
     }
@@ -268,7 +268,7 @@ class RebalanceTest {
     }
 
     @Test
-    void refusesOversizedMembership() {
+    void rejectsOversizedMembership() {
         first.metadata = new byte[LogWriter.MAX_CHANGE_BYTES];
         first.joinGroup();
         assertThat(first.syncGroup().error()).isEqualTo(GroupError.MESSAGE_TOO_LARGE);

@@ -106,7 +106,7 @@ class BrokerRecoveryIT {
     }
 
     @Test
-    void fullDisksRefuseWritesServeReadsAndRecoverWithoutARestart() throws Exception {
+    void fullDisksRejectWritesServeReadsAndRecoverWithoutARestart() throws Exception {
         CheckedTopic topic = new CheckedTopic(cluster, "full");
         CheckedTopic probe = new CheckedTopic(cluster, "full-probe");
         topic.appendValues(100, 0);
@@ -170,7 +170,7 @@ class BrokerRecoveryIT {
     }
 
     @Test
-    void leaderRefusesWritesWhileBothFollowersAreDown() throws Exception {
+    void leaderRejectsWritesWhileBothFollowersAreDown() throws Exception {
         CheckedTopic topic = new CheckedTopic(cluster, "alone");
         topic.appendValues(100, 0);
         topic.waitUntilFullyReplicated();

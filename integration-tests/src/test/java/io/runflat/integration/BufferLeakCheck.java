@@ -21,7 +21,8 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
 /**
- * Fails a test if Netty reported a buffer leak in the output of a process. JUnit applies it to every test of the module.
+ * Fails a test if Netty reported a buffer leak in the output of a process. JUnit applies it to every test of the
+ * module.
  *
  * <p>Netty reports a leak at the first allocation after the buffer was collected. Periodic collections and heartbeats
  * supply both within {@link #REPORT_DELAY_MS}.

@@ -44,9 +44,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * All clients produce and consume at the same time while each broker in turn is killed, so that each loses the leader of
- * every partition and its group coordinator. Broker 1 is then cut off from the controller. The tests check one client's
- * records each, and start new clients beside the isolated broker.
+ * All clients produce and consume at the same time while each broker in turn is killed, so that each loses the leader
+ * of every partition and its group coordinator. Broker 1 is then cut off from the controller. The tests check one
+ * client's records each, and start new clients beside the isolated broker.
  */
 @Timeout(300)
 class ClientFailoverIT {
@@ -169,12 +169,12 @@ class ClientFailoverIT {
         operator.waitUntilHealthy();
         controllerProxy.blockTraffic();
         Node broker = cluster.getNode(1);
-        assertThat(Waits.waitUntil(JavaClients.TIMEOUT, () -> refusesJavaClient(broker)))
+        assertThat(Waits.waitUntil(JavaClients.TIMEOUT, () -> rejectsJavaClient(broker)))
                 .as("broker 1 refuses ApiVersions")
                 .isTrue();
     }
 
-    private static boolean refusesJavaClient(Node broker) {
+    private static boolean rejectsJavaClient(Node broker) {
         var request = new ApiVersionsRequest.Builder().build((short) 3);
         ByteBuffer frame = request.serializeWithHeader(new RequestHeader(ApiKeys.API_VERSIONS, (short) 3, "probe", 0));
         try (Socket socket = new Socket(InetAddress.ofLiteral(Node.HOST), broker.port())) {

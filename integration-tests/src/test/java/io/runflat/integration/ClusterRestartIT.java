@@ -28,8 +28,8 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Kills all controllers, and restarts the cluster in a combination of disk and broker states. It must recover, or wait and
- * log for what. Once every node is up, each topic must exist with its records.
+ * Kills all controllers, and restarts the cluster in a combination of disk and broker states. It must recover, or wait
+ * and log for what. Once every node is up, each topic must exist with its records.
  */
 @Timeout(900)
 class ClusterRestartIT {

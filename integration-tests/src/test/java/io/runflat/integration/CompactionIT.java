@@ -132,7 +132,7 @@ class CompactionIT {
     }
 
     @Test
-    void refusesARecordWithoutAKey() throws Exception {
+    void rejectsARecordWithoutAKey() throws Exception {
         clients.createTopic(createTopic("keyed"));
         try (KafkaProducer<String, String> producer = clients.createProducer(Map.of())) {
             assertThatThrownBy(() -> producer.send(new ProducerRecord<>("keyed", "value"))
@@ -143,7 +143,7 @@ class CompactionIT {
     }
 
     @Test
-    void refusesToDeleteRecords() {
+    void rejectsToDeleteRecords() {
         TopicPartition partition = new TopicPartition(ExternalClient.KCAT.name(), 0);
         try (Admin admin = clients.createAdmin()) {
             assertThatThrownBy(() -> admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(1)))
@@ -162,7 +162,10 @@ class CompactionIT {
                         "delete.retention.ms", "1000"));
     }
 
-    /** Returns the records that compaction must leave. The first round leaves only gaps, and each later one parts of its batches. */
+    /**
+     * Returns the records that compaction must leave. The first round leaves only gaps, and each later one parts of its
+     * batches.
+     */
     private static List<String> fillTopic(String topic, List<String> codecs) throws Exception {
         clients.createTopic(createTopic(topic));
         Map<String, Write> lastWrites = new HashMap<>();

@@ -42,7 +42,10 @@ class EmptiedSegmentsIT {
     /** A pass leaves the newest segments alone. */
     private static final int MAX_RETAINED_COUNT = 400;
 
-    /** A pass omits segments that have no write time yet. If those were many, a second pass would merge the emptied ones. */
+    /**
+     * A pass omits segments that have no write time yet. If those were many, a second pass would merge the emptied
+     * ones.
+     */
     private static final Duration WRITE_TIME_DELAY = Duration.ofSeconds(10);
 
     /** With a larger backlog, a segment would hold several batches. */

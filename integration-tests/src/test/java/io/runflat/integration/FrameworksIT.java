@@ -46,7 +46,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** Kafka Streams, Kafka Connect and MirrorMaker 2, unchanged. The tests run concurrently, since they mostly wait for timers. */
+/**
+ * Kafka Streams, Kafka Connect and MirrorMaker 2, unchanged. The tests run concurrently, since they mostly wait for
+ * timers.
+ */
 @Timeout(600)
 class FrameworksIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(4);

@@ -33,7 +33,10 @@ class GracefulStopIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
-    /** A stock producer cannot be timed to the close, so a socket sends its requests once the broker has ended its output. */
+    /**
+     * A stock producer cannot be timed to the close, so a socket sends its requests once the broker has ended its
+     * output.
+     */
     @Test
     void javaProducersBatchesThatCrossTheCloseAreStoredInOrder() throws Exception {
         try (LocalCluster cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 3, 1))) {

@@ -75,7 +75,7 @@ class HostileClientIT {
     }
 
     @Test
-    void refusesCompressionBombs() throws Exception {
+    void rejectsCompressionBombs() throws Exception {
         for (var request : HostileRequests.createCompressionBombs().entrySet()) {
             assertThat(sendConcurrently(request))
                     .as(request.getKey())

@@ -44,7 +44,9 @@ class LibrdkafkaSequenceGapIT {
         cluster.close();
     }
 
-    /** After a sequence error, the client would renumber the stored batch. Seven gaps outlast the delay of that error. */
+    /**
+     * After a sequence error, the client would renumber the stored batch. Seven gaps outlast the delay of that error.
+     */
     @ParameterizedTest
     @ValueSource(ints = {1, 7})
     void gapDoesNotDuplicateUnacknowledgedBatchOfAnotherPartition(int gapCount) throws Exception {
@@ -85,7 +87,9 @@ class LibrdkafkaSequenceGapIT {
                 ExternalClient.CONFLUENT_KAFKA.buildProducerCommand(directory, proxy.getAddress(), topic, "none"));
     }
 
-    /** Sends one record per batch, with the value {@code PARTITION-SEQUENCE}, and requires that all are acknowledged. */
+    /**
+     * Sends one record per batch, with the value {@code PARTITION-SEQUENCE}, and requires that all are acknowledged.
+     */
     private static void produceBatches(ProduceFaultProxy proxy, ExternalCommand producer, BatchId... batchIds)
             throws IOException {
         try (var input = producer.getInput()) {

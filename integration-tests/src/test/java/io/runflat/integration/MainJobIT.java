@@ -2,7 +2,7 @@ package io.runflat.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.bench.fault.Scenario;
+import io.runflat.bench.fault.FaultScenario;
 import io.runflat.local.cluster.LocalCluster;
 import io.runflat.workload.load.ClientOptions;
 import io.runflat.workload.load.HistoryVerifier;
@@ -17,7 +17,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Idempotent producers, three tail groups, a replay and topic churn, through faults. The bench checks every record and offset. */
+/**
+ * Idempotent producers, three tail groups, a replay and topic churn, through faults. The bench checks every record and
+ * offset.
+ */
 @Timeout(600)
 class MainJobIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -26,7 +29,7 @@ class MainJobIT {
     @Test
     void keepsRecordsAndOffsetsThroughAStallACrashAndAFullRestart() throws IOException {
         Path historyFile = directory.resolve("history");
-        Scenario scenario = Scenario.parseArguments(
+        FaultScenario scenario = FaultScenario.parseArguments(
                 "--rate=500",
                 "--partitions=24",
                 "--producers=2",

@@ -53,7 +53,7 @@ class MetadataLossIT {
             cluster.killAllNodes();
             copySurvivorLog(cluster);
             cluster.startNodes(cluster.getControllerIds());
-            long lostVersion = findVersionOfRefusedBrokers(cluster);
+            long lostVersion = findVersionOfRejectedBrokers(cluster);
 
             cluster.killAllNodes();
             startWithAcceptedLoss(cluster, options, lostVersion);
@@ -231,7 +231,7 @@ class MetadataLossIT {
                 Long.toString(lostVersion));
     }
 
-    private static long findVersionOfRefusedBrokers(LocalCluster cluster) {
+    private static long findVersionOfRejectedBrokers(LocalCluster cluster) {
         List<Integer> brokerIds = cluster.getBrokerIds();
         brokerIds.forEach(cluster::launchNode);
         assertThat(Waits.waitUntil(JavaClients.TIMEOUT, () -> brokerIds.stream().noneMatch(cluster::isRunning)))

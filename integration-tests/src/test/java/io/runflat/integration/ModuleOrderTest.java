@@ -22,7 +22,10 @@ class ModuleOrderTest {
             "kafka",
             "groups",
             "replication",
+            "lifecycle",
             "controller",
+            "control",
+            "placement",
             "metadata",
             "storage",
             "transport",
@@ -48,12 +51,23 @@ class ModuleOrderTest {
     }
 
     @Test
+    void onlyServerDependsOnTheController() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(toPackages(List.of("server", "controller")))
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("io.runflat.controller..")
+                .check(PRODUCT);
+    }
+
+    @Test
     void packagesHaveNoCycles() {
         slices().matching("io.runflat.(**)").should().beFreeOfCycles().check(PRODUCT);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"kafka.network", "replication.leader", "storage.log"})
+    @ValueSource(strings = {"kafka.connection", "replication.leader", "storage.log"})
     void classesOfTheLargestPackagesHaveNoCycles(String packageName) {
         SliceAssignment byTopLevelClass = new SliceAssignment() {
             @Override
@@ -115,8 +129,16 @@ class ModuleOrderTest {
 
     @Test
     void simulatedCodeUsesNoSocketsOrThreads() {
-        String[] simulatedPackages =
-                toPackages(List.of("server.node", "groups", "replication", "controller", "metadata", "storage"));
+        String[] simulatedPackages = toPackages(List.of(
+                "server.node",
+                "groups",
+                "replication",
+                "lifecycle",
+                "controller",
+                "control",
+                "placement",
+                "metadata",
+                "storage"));
         noClasses()
                 .that()
                 .resideInAnyPackage(simulatedPackages)

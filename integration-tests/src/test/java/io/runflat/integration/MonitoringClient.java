@@ -18,7 +18,9 @@ record MonitoringClient(int port) {
     private static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-    /** Sets {@code metrics.listener} to a free port for each of {@code nodeIds}, and returns their clients by node ID. */
+    /**
+     * Sets {@code metrics.listener} to a free port for each of {@code nodeIds}, and returns their clients by node ID.
+     */
     static Map<Integer, MonitoringClient> configureListeners(ClusterOptions options, List<Integer> nodeIds) {
         Map<Integer, MonitoringClient> clients = new TreeMap<>();
         for (int nodeId : nodeIds) {

@@ -117,7 +117,7 @@ class MonitoringIT {
     }
 
     @Test
-    void scrapesAndProbesAnswerWhileTheDiskIsStalled() throws Exception {
+    void scrapesAndProbesRespondWhileTheDiskIsStalled() throws Exception {
         clients.createTopic(new NewTopic("stalled", Map.of(0, List.of(1, 2, 3))));
         double shrinkCount = NODES.get(CONTROLLER_ID).sumSamples("runflat_isr_changes_total", "shrink");
         MonitoringClient broker = NODES.get(1);

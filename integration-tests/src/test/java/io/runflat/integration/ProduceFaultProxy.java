@@ -25,9 +25,9 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A proxy for one broker that creates a sequence gap whose cause the partition does not see. It holds the corrupted batch
- * until its successor arrives, invalidates its checksum, and forwards both. Each Produce request must have one batch of
- * one record.
+ * A proxy for one broker that creates a sequence gap whose cause the partition does not see. It holds the corrupted
+ * batch until its successor arrives, invalidates its checksum, and forwards both. Each Produce request must have one
+ * batch of one record.
  */
 final class ProduceFaultProxy implements AutoCloseable {
     /** A batch of producer epoch 0. */

@@ -71,7 +71,7 @@ class RecoveryWaitIT {
     }
 
     @Test
-    void configuredTimeoutExpiresAlthoughAnAnsweringBrokerKeepsRestarting(
+    void configuredTimeoutExpiresAlthoughARespondingBrokerKeepsRestarting(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
         ClusterOptions options = TestCluster.createOptions(directory, 3, 1)
                 .setProperty(node -> !node.isBroker(), "recovery.election.wait.ms", "10000");

@@ -2,7 +2,7 @@ package io.runflat.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.bench.fault.Scenario;
+import io.runflat.bench.fault.FaultScenario;
 import io.runflat.local.Waits;
 import io.runflat.local.cluster.ClusterOptions;
 import io.runflat.local.cluster.LocalCluster;
@@ -38,7 +38,9 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Upgrades a cluster of the previous release, whose {@code bin/runflat} the system property names, under checked load. */
+/**
+ * Upgrades a cluster of the previous release, whose {@code bin/runflat} the system property names, under checked load.
+ */
 @Timeout(900)
 @EnabledIfSystemProperty(named = RollingUpgradeIT.PREVIOUS_LAUNCHER_PROPERTY, matches = ".+")
 class RollingUpgradeIT {
@@ -71,7 +73,7 @@ class RollingUpgradeIT {
     void startPreviousRelease() {
         options = TestCluster.createOptions(directory, 4, 3)
                 .setProperty(Node::isBroker, "offsets.topic.num.partitions", "6")
-                // Release 0.1.0 ignores this default, and refuses a creation request that carries it.
+                // Release 0.1.0 ignores this default, and rejects a creation request that carries it.
                 .setProperty(Node::isBroker, "log.cleaner.delete.retention.ms", "86400000")
                 .setLauncher(previous);
         cluster = LocalCluster.startCluster(options);
@@ -84,7 +86,7 @@ class RollingUpgradeIT {
     }
 
     @Test
-    void upgradesControllersFirstAndThenRefusesThePreviousRelease() throws IOException {
+    void upgradesControllersFirstAndThenRejectsThePreviousRelease() throws IOException {
         runUnderLoad(() -> {
             restartNodes(cluster.getControllerIds(), current);
             restartNodes(List.of(1, 2, 3), current);
@@ -171,7 +173,7 @@ class RollingUpgradeIT {
     private void runLoad(String duration) {
         Path historyFile = directory.resolve("history-" + historyFiles.size());
         historyFiles.add(historyFile);
-        Scenario scenario = Scenario.parseArguments(
+        FaultScenario scenario = FaultScenario.parseArguments(
                 "--rate=1000",
                 "--partitions=12",
                 "--producers=2",

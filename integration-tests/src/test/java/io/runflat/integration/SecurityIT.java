@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.runflat.common.Endpoint;
-import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.control.protocol.ControllerServices;
 import io.runflat.local.Waits;
 import io.runflat.local.cluster.Node;
 import java.io.IOException;
@@ -175,7 +175,7 @@ class SecurityIT {
     }
 
     @Test
-    void adminClientReportsEachRefusal() throws Exception {
+    void adminClientReportsEachRejection() throws Exception {
         createUserAndTopic("viewer", AclOperation.DESCRIBE);
         TopicPartition partition = new TopicPartition("viewer", 0);
         ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, "viewer");

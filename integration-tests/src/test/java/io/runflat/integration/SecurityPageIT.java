@@ -17,7 +17,10 @@ import org.apache.kafka.tools.TopicCommand;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the commands of docs/security.md with the files of deploy, as shipped in the archive, on one controller and one broker. */
+/**
+ * Runs the commands of docs/security.md with the files of deploy, as shipped in the archive, on one controller and one
+ * broker.
+ */
 class SecurityPageIT {
     private static final Map<String, Class<?>> KAFKA_SCRIPTS = Map.of(
             "kafka-topics.sh",

@@ -101,20 +101,20 @@ class StockClientsIT {
     }
 
     @Test
-    void refusesTransactions() {
+    void rejectsTransactions() {
         try (KafkaProducer<String, String> producer = clients.createProducer(Map.of("transactional.id", "billing"))) {
             assertThatThrownBy(producer::initTransactions).hasMessageContaining("does not support transactions");
         }
     }
 
     @Test
-    void refusesTieredStorage() {
+    void rejectsTieredStorage() {
         NewTopic topic = new NewTopic("tiered", 1, (short) 3).configs(Map.of("remote.storage.enable", "true"));
         assertThatThrownBy(() -> clients.createTopic(topic)).hasMessageContaining("tiered storage is not supported");
     }
 
     @Test
-    void refusesMoreReplicasThanBrokers() {
+    void rejectsMoreReplicasThanBrokers() {
         assertThatThrownBy(() -> clients.createTopic(new NewTopic("wide", 1, (short) 4)))
                 .hasCauseInstanceOf(InvalidReplicationFactorException.class);
     }

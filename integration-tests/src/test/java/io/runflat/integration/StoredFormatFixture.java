@@ -33,8 +33,8 @@ import org.apache.kafka.common.resource.ResourceType;
 
 /**
  * An archive of the data directories of one controller and one broker that were killed. It has every kind of file: a
- * metadata snapshot and log, a checkpoint, segments, indexes, and records that only the WAL holds. Version 1 also has
- * a shared WAL file, and version 2 compressed segments and frames.
+ * metadata snapshot and log, a checkpoint, segments, indexes, and records that only the WAL holds. Version 1 also has a
+ * shared WAL file, and version 2 compressed segments and frames.
  */
 final class StoredFormatFixture {
     static final String SMALL_TOPIC = "small-batches";

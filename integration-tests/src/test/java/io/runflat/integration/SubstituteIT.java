@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
-import io.runflat.bench.fault.Scenario;
+import io.runflat.bench.fault.FaultScenario;
 import io.runflat.bench.operations.ExternalClient;
 import io.runflat.local.cluster.ClusterOptions;
 import io.runflat.local.cluster.LocalCluster;
@@ -141,7 +141,7 @@ class SubstituteIT {
     @Test
     void checkedLoadSurvivesOverlappingFaults() throws IOException {
         startCluster(createOptions());
-        Scenario scenario = Scenario.parseArguments(
+        FaultScenario scenario = FaultScenario.parseArguments(
                 "--rate=500",
                 "--partitions=20",
                 "--producers=2",

@@ -12,7 +12,10 @@ import org.apache.kafka.streams.kstream.Grouped;
 import org.apache.kafka.streams.kstream.Produced;
 import org.apache.kafka.streams.kstream.TimeWindows;
 
-/** A Kafka Streams application that counts values per minute. Its arguments are the bootstrap list and the state directory. */
+/**
+ * A Kafka Streams application that counts values per minute. Its arguments are the bootstrap list and the state
+ * directory.
+ */
 public final class WindowedCountApplication {
     static final String APPLICATION_ID = "counter";
     static final String INPUT_TOPIC = "clicks";

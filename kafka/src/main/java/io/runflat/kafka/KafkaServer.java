@@ -5,7 +5,6 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.runflat.common.SocketPollTracker;
-import io.runflat.controller.client.ControllerChannel;
 import io.runflat.kafka.admin.AclApis;
 import io.runflat.kafka.admin.AlterConfigsApis;
 import io.runflat.kafka.admin.ClientControllerChannel;
@@ -19,16 +18,16 @@ import io.runflat.kafka.admin.TopicApis;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.config.KafkaServerConfig;
+import io.runflat.kafka.connection.ClientConnection;
+import io.runflat.kafka.connection.ConnectionHandler;
+import io.runflat.kafka.connection.ConnectionLimits;
+import io.runflat.kafka.connection.ConnectionPacer;
+import io.runflat.kafka.connection.RequestMetrics;
+import io.runflat.kafka.connection.SaslApis;
 import io.runflat.kafka.fetch.FetchApi;
+import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.kafka.metadata.ApiVersionsApi;
 import io.runflat.kafka.metadata.MetadataApis;
-import io.runflat.kafka.network.ClientConnection;
-import io.runflat.kafka.network.ClientMemory;
-import io.runflat.kafka.network.ConnectionHandler;
-import io.runflat.kafka.network.ConnectionLimits;
-import io.runflat.kafka.network.ConnectionPacer;
-import io.runflat.kafka.network.RequestMetrics;
-import io.runflat.kafka.network.SaslApis;
 import io.runflat.kafka.offset.ListOffsetsApi;
 import io.runflat.kafka.offset.LogRangeApis;
 import io.runflat.kafka.produce.ProduceApi;
@@ -40,6 +39,7 @@ import io.runflat.kafka.security.ByteQuotas;
 import io.runflat.kafka.security.ClientSecurity;
 import io.runflat.kafka.security.ClientSession;
 import io.runflat.kafka.security.ParameterForms;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
 import io.runflat.storage.DataDirectory;
@@ -173,12 +173,12 @@ public final class KafkaServer implements AutoCloseable {
         return limits.memory();
     }
 
-    /** Makes the clients that may be waiting for a silent broker refresh their metadata within seconds. */
-    public void promptMetadataRefresh() {
+    /** Makes the clients that may be waiting for an unresponsive broker refresh their metadata within seconds. */
+    public void triggerMetadataRefresh() {
         for (Channel channel : channels) {
             ConnectionHandler handler = channel.pipeline().get(ConnectionHandler.class);
             if (handler != null) {
-                handler.promptMetadataRefresh(new SplittableRandom(channel.id().hashCode()).nextInt());
+                handler.triggerMetadataRefresh(new SplittableRandom(channel.id().hashCode()).nextInt());
             }
         }
     }

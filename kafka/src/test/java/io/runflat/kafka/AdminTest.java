@@ -3,14 +3,14 @@ package io.runflat.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PartitionId;
-import io.runflat.controller.client.ArrivalInterval;
-import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.CreateTopicsRequest;
-import io.runflat.controller.protocol.DeleteTopicsRequest;
-import io.runflat.controller.protocol.ElectLeadersRequest;
-import io.runflat.controller.protocol.Outcome;
+import io.runflat.control.protocol.AlterBrokerConfigsRequest;
+import io.runflat.control.protocol.AlterTopicConfigsRequest;
+import io.runflat.control.protocol.ArrivalInterval;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.DeleteTopicsRequest;
+import io.runflat.control.protocol.ElectLeadersRequest;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.kafka.protocol.ControllerErrors;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.TopicConfig;
@@ -211,7 +211,7 @@ class AdminTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 4, 5, 6})
-    void deletesByTopicIdAndAnswersOnceItsOwnImageShowsIt(int version) {
+    void deletesByTopicIdAndRespondsOnceItsOwnImageShowsIt(int version) {
         broker.adminResponder = _ -> new Outcome.Response(List.of(Outcome.SUCCESS));
         var target =
                 new DeleteTopicsRequestData.DeleteTopicState().setTopicId(TopicReference.convertToUuid(topic.id()));
@@ -306,7 +306,7 @@ class AdminTest {
     @Test
     void electsInTheObservedEpochAndOmitsUnneededElectionsOfAllPartitions() {
         broker.adminResponder = _ -> new ElectLeadersRequest.Response(List.of(
-                ElectLeadersRequest.Result.createRefusal(new Outcome(ControllerError.ELECTION_NOT_NEEDED, null)),
+                ElectLeadersRequest.Result.createRejection(new Outcome(ControllerError.ELECTION_NOT_NEEDED, null)),
                 new ElectLeadersRequest.Result(Outcome.SUCCESS, 1, false, List.of())));
 
         var response = client.callApi(

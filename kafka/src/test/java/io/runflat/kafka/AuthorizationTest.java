@@ -54,7 +54,7 @@ class AuthorizationTest {
 
     /** Covers a new API as soon as it is advertised. */
     @Test
-    void refusesEveryVersionOfEveryApiWithoutAnAcl() {
+    void rejectsEveryVersionOfEveryApiWithoutAnAcl() {
         for (var api : client.callApi(new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class)
                 .apiKeys()) {
             ApiKeys key = ApiKeys.forId(api.apiKey());
@@ -80,7 +80,7 @@ class AuthorizationTest {
     }
 
     @Test
-    void answersTheSameForAnExistingAndAMissingTopic() {
+    void respondsTheSameForAnExistingAndAMissingTopic() {
         var request = new MetadataRequest.Builder(List.of(TOPIC, "missing"), true)
                 .build((short) 12)
                 .data();
@@ -129,9 +129,9 @@ class AuthorizationTest {
                 .sessionId();
 
         broker.securityImage = SecurityImage.EMPTY;
-        FetchResponseData refused = client.callApi(
+        FetchResponseData rejected = client.callApi(
                 createFetch(topic).setSessionId(sessionId).setSessionEpoch(1), 17, FetchResponseData.class);
-        assertThat(listErrors(refused, 17)).containsExactly(Errors.TOPIC_AUTHORIZATION_FAILED);
+        assertThat(listErrors(rejected, 17)).containsExactly(Errors.TOPIC_AUTHORIZATION_FAILED);
 
         allowOperation(TOPIC, AclOperation.READ);
         broker.getPartition(topic, 0).addBatch(createBatch(10));

@@ -113,7 +113,9 @@ class BatchFilterTest {
         }
     }
 
-    /** Level 9 can take longer than a compaction step's timeout. A batch of level 1 shrinks, so it is compressed once. */
+    /**
+     * Level 9 can take longer than a compaction step's timeout. A batch of level 1 shrinks, so it is compressed once.
+     */
     @Test
     void gzipOutputDoesNotDependOnTheProducersLevel() {
         SimpleRecord[] records = createTextRecords();

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
-import io.runflat.kafka.network.ClientMemory;
+import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.metadata.TopicInfo;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -40,15 +40,16 @@ class ConnectionTest {
     private final TestClient client = broker.connectClient();
 
     @Test
-    void answersUnknownApiVersionsVersionInVersionZeroAndStaysOpen() {
+    void respondsToUnknownApiVersionsVersionInVersionZeroAndStaysOpen() {
         byte[] frame = client.encodeRequest(new ApiVersionsRequestData(), 0);
         ByteBuffer.wrap(frame).putShort(6, (short) 99);
         client.sendBytes(frame);
 
-        ApiVersionsResponseData refusal = client.receiveResponse(ApiVersionsResponseData.class);
+        ApiVersionsResponseData rejection = client.receiveResponse(ApiVersionsResponseData.class);
 
-        assertThat(refusal.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
-        assertThat(refusal.apiKeys().find(ApiKeys.API_VERSIONS.id).maxVersion()).isEqualTo((short) 5);
+        assertThat(rejection.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
+        assertThat(rejection.apiKeys().find(ApiKeys.API_VERSIONS.id).maxVersion())
+                .isEqualTo((short) 5);
         assertServes(client);
     }
 
@@ -78,7 +79,7 @@ class ConnectionTest {
     }
 
     @Test
-    void appendsPipelinedRequestsAtOnceAndAnswersInOrder() {
+    void appendsPipelinedRequestsAtOnceAndRespondsInOrder() {
         partition.autoCommit = false;
         client.sendRequest(createProduce(topic, createBatch(10)), 13);
         client.sendRequest(new MetadataRequestData(), 13);
@@ -139,7 +140,7 @@ class ConnectionTest {
     }
 
     @Test
-    void answersOrClosesOnCorruptedRequests() {
+    void respondsOrClosesOnCorruptedRequests() {
         Random random = new Random(1);
         partition.addBatch(createBatch(10));
         for (int i = 0; i < 1500; i++) {

@@ -15,7 +15,7 @@ import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.BatchIdentity;
 import io.runflat.replication.ClientActivity;
 import io.runflat.replication.PartitionError;
-import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.RejectionHistory;
 import io.runflat.replication.RetryOrder;
 import io.runflat.replication.Shard;
 import io.runflat.storage.EpochHistory;
@@ -69,7 +69,7 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
             @Override
             public AppendOrigin getOrigin() {
                 return new AppendOrigin(
-                        new RefusalHistory(), new ClientActivity(), 0, 30_000, 0, () -> Long.MAX_VALUE, false);
+                        new RejectionHistory(), new ClientActivity(), 0, 30_000, 0, () -> Long.MAX_VALUE, false);
             }
         });
     }
@@ -143,19 +143,19 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
         }
         AppendOrigin origin = callback.getOrigin();
         BatchIdentity identity = BatchIdentity.readIdentity(source, index, length);
-        RetryOrder order = origin.refusals().findRetryOrder(getId());
+        RetryOrder order = origin.rejections().findRetryOrder(getId());
         boolean overtakesRetry = order == null
-                ? origin.refusals().overtakesRetry(getId(), identity, origin)
+                ? origin.rejections().overtakesRetry(getId(), identity, origin)
                 : order.hasMissingPredecessor(identity.checksum(), origin.arrivalTimeMs());
         if (isLeader() && overtakesRetry) {
-            error = PartitionError.EARLIER_BATCH_REFUSED;
+            error = PartitionError.EARLIER_BATCH_REJECTED;
         }
         if (error != PartitionError.NONE) {
-            origin.refusals().recordRefusal(getId(), identity, getInfo().leaderEpoch(), origin);
+            origin.rejections().recordRejection(getId(), identity, getInfo().leaderEpoch(), origin);
             callback.onAppendComplete(error, -1);
             return;
         }
-        origin.refusals().recordAcceptance(getId(), identity);
+        origin.rejections().recordAcceptance(getId(), identity);
         if (getTopic().config().logAppendTime()) {
             RecordBatches.setLogAppendTime(source, index, LOG_APPEND_TIME_MS);
             callback.setLogAppendTime(LOG_APPEND_TIME_MS);
@@ -180,14 +180,14 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     @Override
     public LogPosition findEpochEnd(int epoch) {
         Integer floorEpoch = epochStartOffsets.floorKey(epoch);
-        LogPosition next = findNextMarker(epoch);
+        LogPosition next = findNextEpochMarker(epoch);
         return floorEpoch == null
                 ? null
                 : new LogPosition(floorEpoch, next == null ? getLogEndOffset() : next.offset());
     }
 
     @Override
-    public LogPosition findNextMarker(int epoch) {
+    public LogPosition findNextEpochMarker(int epoch) {
         Map.Entry<Integer, Long> next = epochStartOffsets.higherEntry(epoch);
         return next == null ? null : new LogPosition(next.getKey(), next.getValue());
     }

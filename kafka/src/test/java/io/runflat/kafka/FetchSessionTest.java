@@ -61,7 +61,7 @@ class FetchSessionTest {
     }
 
     @Test
-    void refusesAnIdlePartitionWhoseLeaderHasLostItsLease() {
+    void rejectsAnIdlePartitionWhoseLeaderHasLostItsLease() {
         sendInSession(createFullFetch());
         assertThat(listPartitions(sendInSession(createFetch(topic)))).isEmpty();
 
@@ -118,7 +118,7 @@ class FetchSessionTest {
     }
 
     @Test
-    void refusesAWrongSessionIdEpochOrTopicIdentification() {
+    void rejectsAWrongSessionIdEpochOrTopicIdentification() {
         sendInSession(createFullFetch());
         FetchRequestData request = createFetch(topic).setSessionId(sessionId).setSessionEpoch(1);
 

@@ -94,7 +94,7 @@ class FetchTest {
     }
 
     @Test
-    void answersPipelinedFetchesInOrder() {
+    void respondsToPipelinedFetchesInOrder() {
         addBatches(0, 10);
         client.sendRequest(createFetch(topic, createPosition(0, 1)), 18);
         client.sendRequest(createFetch(topic, createPosition(0, 0)), 18);
@@ -226,7 +226,7 @@ class FetchTest {
     @Test
     void withholdsTheHighWatermarkAndRangeErrorsUntilTheMarkerCommits() {
         addBatches(0, 10);
-        partition.markerCommitted = false;
+        partition.epochMarkerCommitted = false;
 
         assertThat(getError(fetchOffset(9))).isEqualTo(Errors.NONE);
         assertThat(fetchOffset(1).highWatermark()).isEqualTo(-1);
@@ -339,7 +339,7 @@ class FetchTest {
         FetchRequestData request =
                 createFetch(topic, createPosition(0, 1), createPosition(1, 0)).setMaxWaitMs(0);
         assertThat(sendFetch(request, 11)).map(PartitionData::highWatermark).containsExactly(1L, 0L);
-        partition.followersAnswer = false;
+        partition.followersRespond = false;
         addBatches(1, 10);
 
         assertThat(sendFetch(request, 11)).map(PartitionData::highWatermark).containsExactly(-1L, 1L);
@@ -401,7 +401,7 @@ class FetchTest {
     @Test
     void reportsNoLogEndBelowADeletionThatPrecedesTheConfirmation() {
         addBatches(0, 10);
-        partition.followersAnswer = false;
+        partition.followersRespond = false;
         client.sendRequest(createFetch(topic, createPosition(0, 1)).setMaxWaitMs(0), 11);
         assertThat(client.hasResponseWithin(100)).isFalse();
 
@@ -432,7 +432,7 @@ class FetchTest {
         addBatches(0, 10);
         FetchRequestData request = createFetch(topic, createPosition(0, offset)).setMaxWaitMs(0);
         PartitionData expected = sendFetch(request, 11).getFirst();
-        partition.followersAnswer = false;
+        partition.followersRespond = false;
 
         PartitionData unconfirmed = sendFetch(request, 11).getFirst();
         assertThat(getError(unconfirmed)).isEqualTo(Errors.NONE);
@@ -440,7 +440,7 @@ class FetchTest {
 
         client.sendRequest(request, 11);
         assertThat(client.hasResponseWithin(2)).isFalse();
-        partition.followersAnswer = true;
+        partition.followersRespond = true;
         assertThat(client.hasResponseWithin(2)).isTrue();
         assertThat(receiveResults()).containsExactly(expected);
     }
@@ -449,7 +449,7 @@ class FetchTest {
     void unconfirmedIdlePartitionDoesNotDelayRecordsOfOtherPartitions() {
         FetchRequestData request =
                 createFetch(topic, createPosition(0, 0), createPosition(1, 0)).setMaxWaitMs(10);
-        partition.followersAnswer = false;
+        partition.followersRespond = false;
         client.sendRequest(request, 11);
         assertThat(client.hasResponseWithin(200)).isFalse();
 
@@ -467,11 +467,11 @@ class FetchTest {
     @Test
     void offsetAboveTheLogEndIsConfirmedDespiteRecordsOfOtherPartitions() {
         addBatches(1, 10);
-        partition.followersAnswer = false;
+        partition.followersRespond = false;
         client.sendRequest(createFetch(topic, createPosition(0, 5), createPosition(1, 0)), 11);
         assertThat(client.hasResponseWithin(200)).isFalse();
 
-        partition.followersAnswer = true;
+        partition.followersRespond = true;
         assertThat(getError(receiveResults().getFirst())).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
     }
 
@@ -553,7 +553,7 @@ class FetchTest {
     @Test
     void releasesAnUnconfirmedFetchWhenTheClientDisconnects() {
         addBatches(0, 10);
-        partition.followersAnswer = false;
+        partition.followersRespond = false;
         client.sendRequest(createFetch(topic, createPosition(0, 0)), 18);
         assertThat(client.hasResponseWithin(200)).isFalse();
 

@@ -1,7 +1,7 @@
 package io.runflat.kafka;
 
-import io.runflat.kafka.network.ClientMemory;
-import io.runflat.kafka.network.ClientMemory.Pool;
+import io.runflat.kafka.memory.ClientMemory;
+import io.runflat.kafka.memory.ClientMemory.Pool;
 import java.lang.management.ManagementFactory;
 import java.util.EnumSet;
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.runflat.kafka.network.ClientMemory.Pool;
+import io.runflat.kafka.memory.ClientMemory.Pool;
 import io.runflat.kafka.security.ConnectionCounter;
 import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.replication.PartitionError;
@@ -34,7 +34,7 @@ class HeldBatchTest extends ProduceFixture {
     }
 
     @Test
-    void refusalReleasesAHeldBatch() {
+    void rejectionReleasesAHeldBatch() {
         partition.holdsBatches = true;
         sendBatches(client, 1);
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.runflat.groups.GroupCluster;
-import io.runflat.kafka.network.ClientMemory;
-import io.runflat.kafka.network.ClientMemory.Pool;
+import io.runflat.kafka.memory.ClientMemory;
+import io.runflat.kafka.memory.ClientMemory.Pool;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import org.apache.kafka.common.message.JoinGroupRequestData;

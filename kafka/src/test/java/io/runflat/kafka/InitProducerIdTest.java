@@ -1,6 +1,6 @@
 package io.runflat.kafka;
 
-import static io.runflat.controller.protocol.AllocateProducerIdsRequest.MIN_PRODUCER_ID;
+import static io.runflat.control.protocol.AllocateProducerIdsRequest.MIN_PRODUCER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
@@ -55,7 +55,7 @@ class InitProducerIdTest extends ProduceFixture {
     }
 
     @Test
-    void refusesTransactionalIdsWithAFatalError() {
+    void rejectsTransactionalIdsWithAFatalError() {
         assertThat(initProducerId("payments").errorCode())
                 .isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
     }

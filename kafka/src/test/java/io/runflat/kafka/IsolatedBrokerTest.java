@@ -22,7 +22,7 @@ class IsolatedBrokerTest {
         "kgo, true, false",
         "apache-kafka-java, false, false"
     })
-    void refusesTheConnectionsOfClientsThatWouldAskItForMetadata(
+    void rejectsTheConnectionsOfClientsThatWouldAskItForMetadata(
             String softwareName, boolean isIsolated, boolean isClosed) {
         broker.isolated = isIsolated;
 

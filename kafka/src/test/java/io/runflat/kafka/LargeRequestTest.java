@@ -111,7 +111,7 @@ class LargeRequestTest {
     }
 
     @Test
-    void refusesManyEqualKeysBeforeTheirTableGrows() {
+    void rejectsManyEqualKeysBeforeTheirTableGrows() {
         int topicCount = 3_000;
         // Produce v3 without a client ID or a transactional ID; each topic has an empty name and no partitions.
         ByteBuffer frame = ByteBuffer.allocate(26 + 6 * topicCount);
@@ -129,7 +129,7 @@ class LargeRequestTest {
     }
 
     @Test
-    void refusesAStringThatCouldNotBeEncodedAgain() {
+    void rejectsAStringThatCouldNotBeEncodedAgain() {
         String name = "x".repeat(11_000);
         byte[] frame = client.encodeRequest(
                 new DescribeConfigsRequestData()
@@ -161,19 +161,19 @@ class LargeRequestTest {
 
     /** "Aa" and "BB" have the same hash code. The simulated clock stands still while a worker decodes. */
     @Test
-    void refusesCollidingTopicNamesBeforeTheirTableGrows() {
-        assertCreationIsRefused(index ->
+    void rejectsCollidingTopicNamesBeforeTheirTableGrows() {
+        assertCreationIsRejected(index ->
                 Integer.toBinaryString(1_024 + index).replace("0", "Aa").replace("1", "BB"));
     }
 
     @Test
-    void refusesARepeatedTopicNameBeforeItsTableGrows() {
-        assertCreationIsRefused(_ -> "repeated");
+    void rejectsARepeatedTopicNameBeforeItsTableGrows() {
+        assertCreationIsRejected(_ -> "repeated");
     }
 
     @ParameterizedTest
     @ValueSource(ints = {2, 7})
-    void refusesARepeatedPartitionIndex(int version) {
+    void rejectsARepeatedPartitionIndex(int version) {
         var created = new CreateTopicsRequestData.CreatableTopic().setName("assigned");
         for (int index = 0; index < 1_024; index++) {
             created.assignments()
@@ -182,29 +182,29 @@ class LargeRequestTest {
         var request = new CreateTopicsRequestData();
         request.topics().add(created);
 
-        assertThat(isRefused(request, version)).isTrue();
+        assertThat(isRejected(request, version)).isTrue();
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
-    void refusesARepeatedResourceName(int version) {
+    void rejectsARepeatedResourceName(int version) {
         var request = new AlterConfigsRequestData();
         for (int index = 0; index < 1_024; index++) {
             request.resources().add(new AlterConfigsRequestData.AlterConfigsResource().setResourceName("events"));
         }
 
-        assertThat(isRefused(request, version)).isTrue();
+        assertThat(isRejected(request, version)).isTrue();
     }
 
     @Test
-    void refusesASettingThatOneResourceRepeats() {
-        assertThat(isRefused(createSettingChanges(1, 1_024), 1)).isTrue();
+    void rejectsASettingThatOneResourceRepeats() {
+        assertThat(isRejected(createSettingChanges(1, 1_024), 1)).isTrue();
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void acceptsOneSettingForManyResources(int version) {
-        assertThat(isRefused(createSettingChanges(1_024, 1), version)).isFalse();
+        assertThat(isRejected(createSettingChanges(1_024, 1), version)).isFalse();
     }
 
     private static IncrementalAlterConfigsRequestData createSettingChanges(int resourceCount, int repetitionCount) {
@@ -223,22 +223,22 @@ class LargeRequestTest {
         return request;
     }
 
-    private void assertCreationIsRefused(IntFunction<String> createName) {
+    private void assertCreationIsRejected(IntFunction<String> createName) {
         int nameCount = 1_024;
         var topics = new CreateTopicsRequestData.CreatableTopicCollection(nameCount);
         for (int index = 0; index < nameCount; index++) {
             topics.add(new CreateTopicsRequestData.CreatableTopic().setName(createName.apply(index)));
         }
 
-        assertThat(isRefused(new CreateTopicsRequestData().setTopics(topics), 7))
+        assertThat(isRejected(new CreateTopicsRequestData().setTopics(topics), 7))
                 .isTrue();
     }
 
-    private boolean isRefused(ApiMessage request, int version) {
+    private boolean isRejected(ApiMessage request, int version) {
         client.sendRequest(request, version);
-        boolean isRefused = client.isClosedWithin(1_000);
+        boolean isRejected = client.isClosedWithin(1_000);
         broker.scheduler.runForMs(120_000); // An accepted request holds its heap until its timeout.
-        return isRefused;
+        return isRejected;
     }
 
     private FetchRequestData createWideFetch() {

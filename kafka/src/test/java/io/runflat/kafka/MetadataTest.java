@@ -3,9 +3,9 @@ package io.runflat.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryId;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.CreateTopicsRequest;
-import io.runflat.controller.protocol.Outcome;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
@@ -182,7 +182,7 @@ class MetadataTest {
     }
 
     @Test
-    void answersPromptlyAndCreatesOnceWhileTheControllerIsDown() {
+    void respondsImmediatelyAndCreatesOnceWhileTheControllerIsDown() {
         assertThat(getTopicError("new", true)).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
         assertThat(getTopicError("new", true)).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
 

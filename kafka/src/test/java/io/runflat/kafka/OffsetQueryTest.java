@@ -4,7 +4,7 @@ import static io.runflat.kafka.TestBatches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryId;
-import io.runflat.kafka.network.ClientMemory;
+import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicCreation;
 import io.runflat.metadata.TopicInfo;
@@ -93,7 +93,7 @@ class OffsetQueryTest {
     }
 
     @Test
-    void answersTheTieredStorageQueries() {
+    void respondsToTheTieredStorageQueries() {
         assertThat(List.of(-4L, -5L, -6L))
                 .extracting(timestamp -> listOffset(timestamp, 11).offset())
                 .containsExactly(0L, -1L, -1L);
@@ -101,15 +101,15 @@ class OffsetQueryTest {
     }
 
     @Test
-    void refusesAnswersThatDependOnTheLogEndUntilTheMarkerCommits() {
-        partition.markerCommitted = false;
+    void rejectsRepliesThatDependOnTheLogEndUntilTheMarkerCommits() {
+        partition.epochMarkerCommitted = false;
 
         assertThat(listOffset(-1, 5).errorCode()).isEqualTo(Errors.OFFSET_NOT_AVAILABLE.code());
         assertThat(listOffset(-1, 4).errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
         assertThat(listOffset(5, 11).errorCode()).isEqualTo(Errors.OFFSET_NOT_AVAILABLE.code());
         assertThat(listOffset(-2, 11).offset()).isZero();
 
-        broker.scheduler.scheduleMs(50, () -> partition.markerCommitted = true);
+        broker.scheduler.scheduleMs(50, () -> partition.epochMarkerCommitted = true);
         assertThat(listOffset(-1, 11).offset()).isZero();
     }
 
@@ -142,7 +142,7 @@ class OffsetQueryTest {
     }
 
     @Test
-    void holdsFewBatchesForManyLookupsAndAnswersAll() {
+    void holdsFewBatchesForManyLookupsAndCompletesAll() {
         partition.addBatch(createBatch("gzip", 10, 10, 50, 20));
         partition.lookupsStalled = true;
         var request = new ListOffsetsRequestData()
@@ -294,7 +294,7 @@ class OffsetQueryTest {
     void replacedLeaderDeniesNoRecordDuringItsLease() {
         partition.addBatch(createBatch("none", 1, 1, 2, 3));
         broker.scheduler.runForMs(1);
-        partition.followersAnswer = false;
+        partition.followersRespond = false;
 
         assertThat(listOffset(2, 11).offset()).isEqualTo(1);
         assertThat(List.of(-1L, -3L, 4L))
@@ -313,7 +313,7 @@ class OffsetQueryTest {
     void deletionOfCommittedOffsetsNeedsNoConfirmation() {
         partition.addBatch(createBatch("none", 1, 1, 2, 3));
         broker.scheduler.runForMs(1);
-        partition.followersAnswer = false;
+        partition.followersRespond = false;
 
         assertThat(deleteRecords("events", 3).lowWatermark()).isEqualTo(3);
     }
@@ -349,7 +349,7 @@ class OffsetQueryTest {
     }
 
     @Test
-    void retransmittedDeletionBehindAnAnsweredRequestHasNoEffect() {
+    void retransmittedDeletionBehindACompletedRequestHasNoEffect() {
         partition.addBatch(createBatch("none", 1, 1, 2, 3));
         broker.scheduler.runForMs(30_000);
         listOffset(-1, 11);

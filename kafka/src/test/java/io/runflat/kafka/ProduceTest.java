@@ -41,7 +41,7 @@ class ProduceTest extends ProduceFixture {
     }
 
     @Test
-    void refusesInvalidAcksAndTheOffsetsTopic() {
+    void rejectsInvalidAcksAndTheOffsetsTopic() {
         TopicInfo offsets = broker.createTopic(TopicInfo.OFFSETS_TOPIC_NAME, 1);
 
         assertThat(getError(
@@ -70,7 +70,7 @@ class ProduceTest extends ProduceFixture {
     }
 
     @Test
-    void refusesTheIdOfADeletedTopicAfterItsNameIsReused() {
+    void rejectsTheIdOfADeletedTopicAfterItsNameIsReused() {
         broker.deleteTopic(topic);
         assertThat(getError(
                         sendProduce(createProduce(topic, createBatch(1)), 12).getFirst()))
@@ -123,7 +123,7 @@ class ProduceTest extends ProduceFixture {
     }
 
     @Test
-    void refusesPipelinedBatchesUntilTheRefusedBatchIsRetried() {
+    void rejectsPipelinedBatchesUntilTheRejectedBatchIsRetried() {
         partition.appendError = PartitionError.STORAGE_ERROR;
         assertThat(produceBatch(createBatch(1))).isEqualTo(Errors.KAFKA_STORAGE_ERROR);
         partition.appendError = PartitionError.NONE;
@@ -139,7 +139,7 @@ class ProduceTest extends ProduceFixture {
 
     /** Attempts count only on one connection, so each needs its own history. */
     @Test
-    void refusalOnOneConnectionDoesNotAffectAnother() {
+    void rejectionOnOneConnectionDoesNotAffectAnother() {
         partition.appendError = PartitionError.STORAGE_ERROR;
         assertThat(produceBatch(createBatch(1))).isEqualTo(Errors.KAFKA_STORAGE_ERROR);
         partition.appendError = PartitionError.NONE;
@@ -150,7 +150,7 @@ class ProduceTest extends ProduceFixture {
     }
 
     @Test
-    void refusesPipelinedBatchesForAsLongAsTheRefusalIsUnsent() {
+    void rejectsPipelinedBatchesForAsLongAsTheRejectionIsUnsent() {
         broker.getPartition(topic, 1).autoCommit = false;
         partition.appendError = PartitionError.NOT_ENOUGH_REPLICAS;
         client.sendRequest(createProduce(topic, createBatch(1), createBatch(1)), 13);
@@ -168,7 +168,7 @@ class ProduceTest extends ProduceFixture {
     }
 
     @Test
-    void refusesPipelinedBatchesAfterAnUnknownTopicAppears() {
+    void rejectsPipelinedBatchesAfterAnUnknownTopicAppears() {
         broker.deleteTopic(topic);
         sendProduce(createProduce(topic, createBatch(1)), 9);
         TopicInfo created = broker.createTopic("events", 1);
@@ -179,7 +179,7 @@ class ProduceTest extends ProduceFixture {
     }
 
     @Test
-    void refusesReversedRetriesAfterAnUnknownTopicAppears() {
+    void rejectsReversedRetriesAfterAnUnknownTopicAppears() {
         client.callApi(
                 new ApiVersionsRequestData()
                         .setClientSoftwareName("apache-kafka-java")

@@ -57,7 +57,7 @@ class ProduceValidationTest extends ProduceFixture {
 
     @ParameterizedTest
     @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
-    void refusesRecordsThatDisagreeWithTheHeader(String codec) throws IOException {
+    void rejectsRecordsThatDisagreeWithTheHeader(String codec) throws IOException {
         byte[] batch = createBatch(codec, 100, 1, 2, 3);
         for (int count : List.of(2, 4)) {
             byte[] miscounted = editBatch(
@@ -90,8 +90,8 @@ class ProduceValidationTest extends ProduceFixture {
     }
 
     @Test
-    void refusesSnappyBlockAboveTheDecompressionLimitBeforeDecodingIt() throws IOException {
-        // Decoding would refuse the zeros as an invalid record.
+    void rejectsSnappyBlockAboveTheDecompressionLimitBeforeDecodingIt() throws IOException {
+        // Decoding would reject the zeros as an invalid record.
         ByteBuf batch = Unpooled.wrappedBuffer(
                 replaceRecords(createBatch("snappy", 10, 1), Snappy.compress(new byte[100_001])));
 
@@ -115,7 +115,7 @@ class ProduceValidationTest extends ProduceFixture {
     }
 
     @Test
-    void refusesABatchAboveTheDecompressionLimit() {
+    void rejectsABatchAboveTheDecompressionLimit() {
         assertThat(produceBatch(createBatch("zstd", 33 << 20, 1, 2))).isEqualTo(Errors.MESSAGE_TOO_LARGE);
     }
 
@@ -154,7 +154,7 @@ class ProduceValidationTest extends ProduceFixture {
     }
 
     @Test
-    void refusesInvalidBatches() {
+    void rejectsInvalidBatches() {
         byte[] batch = createIdempotentBatch(0);
         byte[] corrupted = batch.clone();
         corrupted[RECORDS_INDEX + 8] ^= 1;

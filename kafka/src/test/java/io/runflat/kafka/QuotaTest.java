@@ -70,7 +70,8 @@ class QuotaTest {
     /** The mute for 16 exempt requests would exceed the request timeout of 30 s. */
     @ParameterizedTest
     @CsvSource({"1, 3", "1, 10", "5, 3"})
-    void producerThatIgnoresTheThrottleTimeIsAnsweredWithinItsRequestTimeout(int inFlightCount, int secondsPerRequest) {
+    void producerThatIgnoresTheThrottleTimeIsCompletedWithinItsRequestTimeout(
+            int inFlightCount, int secondsPerRequest) {
         setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND);
         TestClient client = connectSoftware("kafka-python");
 
@@ -410,10 +411,10 @@ class QuotaTest {
         broker.scheduler.runForMs(29_000);
         broker.getPartition(topic, 0).commitBatches();
         broker.scheduler.runForMs(10);
-        boolean isAnswered = client.hasResponse();
+        boolean hasResponded = client.hasResponse();
         broker.scheduler.runForMs(400_000);
 
-        assertThat(isAnswered).isTrue();
+        assertThat(hasResponded).isTrue();
     }
 
     @Test
@@ -527,16 +528,16 @@ class QuotaTest {
     }
 
     @Test
-    void newProducerConnectionIsAnsweredWithinItsRequestTimeout() {
+    void newProducerConnectionIsCompletedWithinItsRequestTimeout() {
         setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND / 10);
         produceBytes(broker.connectClient(), 5 * BYTES_PER_SECOND);
         TestClient client = broker.connectClient();
 
         client.sendRequest(createProduce(topic, createBatch(10)), 12);
-        boolean isAnswered = client.hasResponseWithin(30_000);
+        boolean hasResponded = client.hasResponseWithin(30_000);
         client.receiveResponse(ProduceResponseData.class);
 
-        assertThat(isAnswered).isTrue();
+        assertThat(hasResponded).isTrue();
     }
 
     @Test

@@ -24,8 +24,8 @@ import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 
 /**
- * Validates arbitrary batches whose length and checksum are correct. Kafka's consumer must be able to read each accepted
- * one. An odd selector compresses the records first, with the codec that the batch names.
+ * Validates arbitrary batches whose length and checksum are correct. Kafka's consumer must be able to read each
+ * accepted one. An odd selector compresses the records first, with the codec that the batch names.
  */
 class RecordBatchFuzzTest extends FuzzTest {
     private static final long LIMIT_BYTES = 8 << 20;

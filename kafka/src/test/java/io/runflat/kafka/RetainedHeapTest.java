@@ -7,7 +7,7 @@ import static io.runflat.kafka.TestRequests.createProduce;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.kafka.network.ClientMemory.Pool;
+import io.runflat.kafka.memory.ClientMemory.Pool;
 import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.metadata.SecurityState;
 import io.runflat.metadata.TopicInfo;
@@ -77,7 +77,7 @@ class RetainedHeapTest {
     }
 
     @Test
-    void refusalsRetainNoRequestHeader() {
+    void rejectionsRetainNoRequestHeader() {
         broker.getPartition(topic, 0).appendError = PartitionError.NOT_ENOUGH_REPLICAS;
         client.clientId = "c".repeat(32_000);
 
@@ -201,7 +201,7 @@ class RetainedHeapTest {
     }
 
     @Test
-    void refusalsAreChargedAndCloseConnectionsAtTheirLimit() {
+    void rejectionsAreChargedAndCloseConnectionsAtTheirLimit() {
         TopicInfo wideTopic = broker.createTopic("wide", 100);
         IntStream.range(0, 100).forEach(index -> broker.setLeader(wideTopic, index, 2, 6));
         var request = createProduce(
@@ -216,7 +216,7 @@ class RetainedHeapTest {
             broker.scheduler.runForMs(10);
         }
         assertThat(last.channel.isOpen()).isFalse();
-        assertThat(broker.getUsedBytes(Pool.REFUSALS)).isLessThan(TestBroker.MEMORY_BYTES);
+        assertThat(broker.getUsedBytes(Pool.REJECTIONS)).isLessThan(TestBroker.MEMORY_BYTES);
         client.callApi(createProduce(wideTopic, createBatch(1)), 7, ProduceResponseData.class);
         assertThat(client.isClosedWithin(10)).isFalse();
     }

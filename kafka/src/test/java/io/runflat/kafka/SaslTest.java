@@ -76,7 +76,7 @@ class SaslTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"\0admin\0wrong", "\0nobody\0initial", "other\0admin\0initial", "\0admin\0", "admin", ""})
-    void refusesAnInvalidLoginAfterADelayAndCloses(String token) {
+    void rejectsAnInvalidLoginAfterADelayAndCloses(String token) {
         selectMechanism(client, "PLAIN");
         client.sendRequest(createToken(token), 2);
         client.sendWithoutResponse(METADATA, 12);
@@ -108,7 +108,7 @@ class SaslTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"n,,n=nobody,r=%s", "n,,n=%s,r=nonce", "n,,n=nobody,r=nonce,x=%s"})
-    void refusesALongFirstScramMessageInsteadOfKeepingIt(String template) {
+    void rejectsALongFirstScramMessageInsteadOfKeepingIt(String template) {
         selectMechanism(client, "SCRAM-SHA-256");
 
         client.sendRequest(createToken(template.formatted("a".repeat(16_000) + "€")), 2);
@@ -147,7 +147,7 @@ class SaslTest {
     }
 
     @Test
-    void listsTheMechanismsWhenRefusingOne() {
+    void listsTheMechanismsWhenRejectingOne() {
         SaslHandshakeResponseData response = selectMechanism(client, "GSSAPI");
         assertThat(response.errorCode()).isEqualTo(Errors.UNSUPPORTED_SASL_MECHANISM.code());
         assertThat(response.mechanisms()).containsExactly("PLAIN", "SCRAM-SHA-256");
@@ -155,7 +155,7 @@ class SaslTest {
     }
 
     @Test
-    void refusesSaslOnAListenerWithoutIt() {
+    void rejectsSaslOnAListenerWithoutIt() {
         assertThat(selectMechanism(broker.connectClient("INTERNAL"), "PLAIN").errorCode())
                 .isEqualTo(Errors.ILLEGAL_SASL_STATE.code());
     }
@@ -308,7 +308,7 @@ class SaslTest {
     }
 
     @Test
-    void refusesToAuthenticateAgainWithARevokedPassword() {
+    void rejectsToAuthenticateAgainWithARevokedPassword() {
         assertThat(logIn(client, "admin").errorCode()).isZero();
         storeCredential("admin");
         assertThat(logIn(client, "admin").errorCode()).isEqualTo(Errors.SASL_AUTHENTICATION_FAILED.code());
@@ -316,7 +316,7 @@ class SaslTest {
     }
 
     @Test
-    void refusesToAuthenticateAgainAsAnotherUser() throws GeneralSecurityException {
+    void rejectsToAuthenticateAgainAsAnotherUser() throws GeneralSecurityException {
         SecurityState state = new SecurityState();
         state.setCredential(
                 new ScramCredential.Key("alice", ScramMechanism.SHA_256),

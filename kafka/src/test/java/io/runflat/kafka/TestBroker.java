@@ -9,16 +9,16 @@ import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
-import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.client.RequestOrigin;
-import io.runflat.controller.protocol.AllocateProducerIdsRequest;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.control.protocol.AllocateProducerIdsRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.kafka.group.GroupApis;
-import io.runflat.kafka.network.ClientMemory;
+import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.kafka.security.SecurityConfig;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
@@ -104,7 +104,7 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
                 MEMORY_BYTES,
                 new TreeMap<>(Map.of("num.partitions", new KafkaServerConfig.BrokerSetting("1", true))),
                 security);
-        // Without coordinators, a group request that is not refused fails.
+        // Without coordinators, a group request that is not rejected fails.
         List<ApiFamily> groupApis = security.authorizationEnabled() ? List.of(new GroupApis(null, this)) : List.of();
         server = new KafkaServer(
                 config,

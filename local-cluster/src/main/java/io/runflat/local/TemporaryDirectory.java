@@ -5,7 +5,9 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** The directory of a temporary cluster. Closing it, or Ctrl-C, releases all that its cleanup holds, and then the files. */
+/**
+ * The directory of a temporary cluster. Closing it, or Ctrl-C, releases all that its cleanup holds, and then the files.
+ */
 public final class TemporaryDirectory implements AutoCloseable {
     private final Consumer<String> output;
     private final Cleanup cleanup;

@@ -24,7 +24,7 @@ public final class AwaitedReplicas {
 
     /**
      * Returns the brokers that must start for a recovery election to continue. A superseded replica is named only if no
-     * other is absent, since the election then lacks intact answers.
+     * other is absent, since the election then lacks intact responses.
      */
     public static List<Integer> findAwaitedBrokers(PartitionInfo partition, Map<Integer, BrokerInfo> brokers) {
         if (!partition.recovering()) {
@@ -42,7 +42,10 @@ public final class AwaitedReplicas {
         return possibleCopies.isEmpty() ? findAbsentReplicas(partition, findBroker, isStopped) : possibleCopies;
     }
 
-    /** Uses the active controller's {@code searchAwaitedIds} for a log search, which also waits for unregistered brokers. */
+    /**
+     * Uses the active controller's {@code searchAwaitedIds} for a log search, which also waits for unregistered
+     * brokers.
+     */
     public static List<Integer> findAwaitedBrokers(
             PartitionInfo partition, Map<Integer, BrokerInfo> brokers, List<Integer> searchAwaitedIds) {
         return partition.isSearchingLogs() ? searchAwaitedIds : findAwaitedBrokers(partition, brokers);

@@ -3,7 +3,7 @@ package io.runflat.metadata;
 import java.util.Arrays;
 import java.util.List;
 
-/** The broker settings that the controller stores, and that change without a restart. Every other name is refused. */
+/** The broker settings that the controller stores, and that change without a restart. Every other name is rejected. */
 public enum BrokerSetting {
     CORDONED_LOG_DIRS(
             "cordoned.log.dirs", TopicSetting.Type.LIST, "With the value *, the broker gets no new replicas."),

@@ -13,7 +13,10 @@ public record CleanupPolicy(
                 Double.parseDouble(config.getValue(TopicSetting.MIN_CLEANABLE_DIRTY_RATIO)));
     }
 
-    /** A record waits for its flush, for the end of its segment, and for compaction. Each wait gets a third of the maximum lag. */
+    /**
+     * A record waits for its flush, for the end of its segment, and for compaction. Each wait gets a third of the
+     * maximum lag.
+     */
     public long getMaxWaitMs() {
         return compacts && maxLagMs != Long.MAX_VALUE ? Math.max(1, maxLagMs / 3) : Long.MAX_VALUE;
     }

@@ -13,7 +13,8 @@ public final class ClusterVersion {
     /** Adds the records, messages and rules of release 0.3.0, by which nodes act only on confirmed decisions. */
     public static final int CONFIRMED_DECISIONS = 3;
 
-    public static final int LATEST = CONFIRMED_DECISIONS;
+    /** The version of release 0.4.0. Each feature that it adds has a named level below. */
+    public static final int LATEST = 4;
 
     private ClusterVersion() {}
 }

@@ -9,6 +9,9 @@ public enum Impairment {
     SLOW_NETWORK,
     /** Its threads are paused or wait for a CPU much longer than those of the other brokers. */
     SLOW_PROCESS,
-    /** Its heartbeats arrive, but it cannot exchange messages with some live peers, or send large ones to the controller. */
+    /**
+     * Its heartbeats arrive, but it cannot exchange messages with some live peers, or send large ones to the
+     * controller.
+     */
     UNREACHABLE_PEERS
 }

@@ -61,7 +61,8 @@ public sealed interface MetadataRecord {
     /**
      * The leader epoch of new partitions. It is above every leader epoch of every deleted topic.
      *
-     * @param deletedTopicName a name to record until a topic reuses it, or newer names evict it. Since cluster version 3
+     * @param deletedTopicName a name to record until a topic reuses it, or newer names evict it. Since cluster version
+     *     3
      */
     @WireTag(6)
     record InitialLeaderEpoch(int leaderEpoch, @Nullable String deletedTopicName) implements MetadataRecord {

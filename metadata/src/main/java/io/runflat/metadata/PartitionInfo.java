@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The controller's decisions about one partition.
  *
- * <p>Each assigned replica has a <em>slot</em>, which is named by its broker ID and which its substitutes share. At most one
- * member of a slot is in the ISR, so the durable copies of a committed record are in distinct slots.
+ * <p>Each assigned replica has a <em>slot</em>, which is named by its broker ID and which its substitutes share. At
+ * most one member of a slot is in the ISR, so the durable copies of a committed record are in distinct slots.
  *
  * @param replicas every broker that hosts a log: the assigned replicas with the preferred leader first, then the
  *     substitutes. During a reassignment, the old and the new replicas are assigned.
@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param addingReplicas the replicas that the partition did not have before the current reassignment
  * @param substitutes a slot has at most one temporary and one permanent one; null only in metadata of cluster version 1
  * @param incompleteReplicas the replicas that last reported absent ranges; null only in metadata of cluster version 1
- * @param supersededReplicas the replicas outside the ISR without which every committed record has {@code
- *     minInsyncReplicas} durable copies; null only in metadata of cluster versions 1 and 2
+ * @param supersededReplicas the replicas outside the ISR without which every committed record has
+ *     {@code minInsyncReplicas} durable copies; null only in metadata of cluster versions 1 and 2
  */
 public record PartitionInfo(
         List<Integer> replicas,
@@ -109,8 +109,8 @@ public record PartitionInfo(
     }
 
     /**
-     * Returns whether the recovery election asks every broker for its log. It does after an accepted loss of metadata, which
-     * may have removed the decisions that placed the log.
+     * Returns whether the recovery election asks every broker for its log. It does after an accepted loss of metadata,
+     * which may have removed the decisions that placed the log.
      */
     public boolean isSearchingLogs() {
         return recovering && forcedElectionEpoch > leaderEpoch;
@@ -169,7 +169,9 @@ public record PartitionInfo(
         return null;
     }
 
-    /** Returns the member that is meant to stay in {@code slot}: its permanent substitute, or else the assigned replica. */
+    /**
+     * Returns the member that is meant to stay in {@code slot}: its permanent substitute, or else the assigned replica.
+     */
     public int getSlotOwner(int slot) {
         Substitute permanent = findSlotSubstitute(slot, Substitute.Role.PERMANENT);
         return permanent == null ? slot : permanent.brokerId();
@@ -239,7 +241,10 @@ public record PartitionInfo(
         return releasable;
     }
 
-    /** Returns whether fewer than k ISR members are complete and undamaged, so a releasable replica may have a needed copy. */
+    /**
+     * Returns whether fewer than k ISR members are complete and undamaged, so a releasable replica may have a needed
+     * copy.
+     */
     public boolean isReleaseAwaitingRepair(PartitionId partitionId, IntFunction<@Nullable BrokerInfo> findBroker) {
         return getCompleteIsr().stream()
                         .filter(brokerId -> !isDamaged(brokerId, partitionId, findBroker))
@@ -257,8 +262,8 @@ public record PartitionInfo(
     }
 
     /**
-     * Returns whether the targets can replace the old replicas: all are complete, and all are in the ISR or the absent ones
-     * are {@linkplain #canCompleteWithAbsentTargets not needed}.
+     * Returns whether the targets can replace the old replicas: all are complete, and all are in the ISR or the absent
+     * ones are {@linkplain #canCompleteWithAbsentTargets not needed}.
      */
     public boolean areTargetsReady(int clusterVersion) {
         return !targetReplicas.isEmpty()
@@ -267,8 +272,8 @@ public record PartitionInfo(
     }
 
     /**
-     * Returns whether k targets, including every added one, are complete ISR members. The others were replicas before, so
-     * a reassignment that keeps the replica count loses no copy by completing without them. It waits for a permanent
+     * Returns whether k targets, including every added one, are complete ISR members. The others were replicas before,
+     * so a reassignment that keeps the replica count loses no copy by completing without them. It waits for a permanent
      * substitute of such a target, because completion would drop it.
      */
     public boolean canCompleteWithAbsentTargets() {
@@ -290,8 +295,9 @@ public record PartitionInfo(
     }
 
     /**
-     * Returns whether {@code brokerId} takes precedence over {@code otherId} for the ISR. In equal conditions, a complete
-     * replica that a reassignment retains precedes one that it drops, because the completion needs k targets in the ISR.
+     * Returns whether {@code brokerId} takes precedence over {@code otherId} for the ISR. In equal conditions, a
+     * complete replica that a reassignment retains precedes one that it drops, because the completion needs k targets
+     * in the ISR.
      */
     public boolean hasIsrPrecedence(
             int brokerId, ReplicaCondition condition, int otherId, ReplicaCondition otherCondition) {
@@ -310,8 +316,8 @@ public record PartitionInfo(
     }
 
     /**
-     * Returns whether only the leader's degraded disk calls for a handover. The leader then chooses its time, because a move can
-     * reorder the batches of producers without idempotence.
+     * Returns whether only the leader's degraded disk calls for a handover. The leader then chooses its time, because a
+     * move can reorder the batches of producers without idempotence.
      */
     public boolean isHandoverDeferrable(BrokerInfo leaderInfo, int clusterVersion) {
         return clusterVersion >= ClusterVersion.CONFIRMED_DECISIONS
@@ -320,7 +326,7 @@ public record PartitionInfo(
                 && ReplicaCondition.evaluateReplica(leaderInfo, getDirectoryId(leader)) == ReplicaCondition.DEGRADED;
     }
 
-    /** Returns whether writes are refused until another replica joins the ISR. */
+    /** Returns whether writes are rejected until another replica joins the ISR. */
     public boolean lacksWritableReplicas(IntFunction<@Nullable BrokerInfo> findBroker) {
         int writableCount = 0;
         for (int brokerId : isr) {
@@ -330,7 +336,10 @@ public record PartitionInfo(
         return writableCount < minInsyncReplicas;
     }
 
-    /** A replica that is not healthy may join the ISR only if too few members are in as good a condition. That includes a full disk, which can still store the epoch marker that a leader needs to serve its end offset. */
+    /**
+     * A replica that is not healthy may join the ISR only if too few members are in as good a condition. That includes
+     * a full disk, which can still store the epoch marker that a leader needs to serve its end offset.
+     */
     public boolean canAdmit(BrokerInfo broker, DirectoryId directoryId, IntFunction<@Nullable BrokerInfo> findBroker) {
         return canAdmit(broker, directoryId, isr, findBroker);
     }
@@ -348,7 +357,10 @@ public record PartitionInfo(
         return lacksEquivalentMembers(broker, directoryId, retainedIds, findBroker);
     }
 
-    /** Returns whether too few ISR members among {@code retainedIds} are in as good a condition as the replica of {@code broker}. */
+    /**
+     * Returns whether too few ISR members among {@code retainedIds} are in as good a condition as the replica of
+     * {@code broker}.
+     */
     public boolean lacksEquivalentMembers(
             BrokerInfo broker,
             DirectoryId directoryId,
@@ -372,8 +384,9 @@ public record PartitionInfo(
     }
 
     /**
-     * Returns whether a target replica is damaged, so that an undamaged one that is to go may have the last good copy. An
-     * absent target that the completion does not need is ignored, since a lost broker never withdraws its last report.
+     * Returns whether a target replica is damaged, so that an undamaged one that is to go may have the last good copy.
+     * An absent target that the completion does not need is ignored, since a lost broker never withdraws its last
+     * report.
      */
     public boolean isReassignmentAwaitingRepair(PartitionId partitionId, IntFunction<@Nullable BrokerInfo> findBroker) {
         Predicate<Integer> isDamaged = brokerId -> isDamaged(brokerId, partitionId, findBroker);

@@ -74,8 +74,9 @@ public final class SecurityState {
     }
 
     /**
-     * Returns the records that restore what a snapshot of 0.2.0 omits: the deleted users, and the revision and creation version of a
-     * credential. They must be in one log entry, because a credential that was created again follows its deletion.
+     * Returns the records that restore what a snapshot of 0.2.0 omits: the deleted users, and the revision and creation
+     * version of a credential. They must be in one log entry, because a credential that was created again follows its
+     * deletion.
      */
     public List<MetadataRecord> createUpgradeRecords() {
         return createRecords().stream()

@@ -7,12 +7,14 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The effective settings of a topic. Its {@code min.insync.replicas}, capped at the replica count, is in each {@link
- * PartitionInfo}.
+ * The effective settings of a topic. Its {@code min.insync.replicas}, capped at the replica count, is in each
+ * {@link PartitionInfo}.
  *
  * @param overrides the settings given for this topic, by their Kafka names
- * @param brokerDefaults the defaults in effect, by the same names: those of the creation, with the longest retention of any broker
- * @param creationDefaults the defaults of the broker that created the topic, or null if they equal {@code brokerDefaults}
+ * @param brokerDefaults the defaults in effect, by the same names: those of the creation, with the longest retention of
+ *     any broker
+ * @param creationDefaults the defaults of the broker that created the topic, or null if they equal
+ *     {@code brokerDefaults}
  */
 public record TopicConfig(
         long retentionMs,

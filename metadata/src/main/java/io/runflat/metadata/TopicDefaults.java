@@ -14,8 +14,9 @@ public record TopicDefaults(int partitionCount, int replicationFactor, Map<Strin
     public static final TopicDefaults STANDARD = new TopicDefaults(1, 3, Map.of());
 
     /**
-     * Omits the settings that a controller of {@code clusterVersion} may refuse, as a broker of that release would. It keeps
-     * {@code cleanup.policy}, so that a topic which should be compacted is refused instead of created without compaction.
+     * Omits the settings that a controller of {@code clusterVersion} may reject, as a broker of that release would. It
+     * keeps {@code cleanup.policy}, so that a topic which should be compacted is rejected instead of created without
+     * compaction.
      */
     public TopicDefaults omitUnsupportedSettings(int clusterVersion) {
         Map<String, String> supported = new TreeMap<>(settings);

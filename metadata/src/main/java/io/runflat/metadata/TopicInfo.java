@@ -4,7 +4,9 @@ import io.runflat.common.TopicId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** {@code partitions} is indexed by partition index. {@code creation} is null if the topic predates cluster version 3. */
+/**
+ * {@code partitions} is indexed by partition index. {@code creation} is null if the topic predates cluster version 3.
+ */
 public record TopicInfo(
         TopicId id,
         String name,

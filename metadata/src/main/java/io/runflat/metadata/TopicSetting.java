@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The supported topic settings, with Kafka's names and types. Every other name is refused. */
+/** The supported topic settings, with Kafka's names and types. Every other name is rejected. */
 public enum TopicSetting {
     CLEANUP_POLICY(
             "cleanup.policy",

@@ -40,7 +40,7 @@ class TopicConfigTest {
         "min.insync.replicas, 0, expected an integer from 1",
         "retention.ms, 1d, retention.ms=1d"
     })
-    void refusesUnsupportedValueWithReason(String name, String value, String expectedMessage) {
+    void rejectsUnsupportedValueWithReason(String name, String value, String expectedMessage) {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> TopicConfig.create(Map.of(name, value), Map.of()))
                 .withMessageContaining(expectedMessage);

@@ -15,16 +15,16 @@ public interface AppendCallback {
     default void setLogAppendTime(long timestampMs) {}
 
     /**
-     * Returns whether the batch should get a retriable error instead of waiting for a partition that has committed nothing
-     * since {@code stallStartMs}, a monotonic time.
+     * Returns whether the batch should get a retriable error instead of waiting for a partition that has committed
+     * nothing since {@code stallStartMs}, a monotonic time.
      */
     default boolean shouldFailDuringStall(long stallStartMs) {
         return false;
     }
 
     /**
-     * Returns a copy of a batch that must wait, at index 0. The callback owns the copy and accounts for its memory, until
-     * {@link #releaseBatchCopy} or the completion. There is at most one copy at a time.
+     * Returns a copy of a batch that must wait, at index 0. The callback owns the copy and accounts for its memory,
+     * until {@link #releaseBatchCopy} or the completion. There is at most one copy at a time.
      */
     default ByteBuf copyBatch(ByteBuf source, int index, int length) {
         return Unpooled.wrappedBuffer(ByteBufUtil.getBytes(source, index, length));
@@ -34,8 +34,8 @@ public interface AppendCallback {
     default void releaseBatchCopy() {}
 
     /**
-     * Returns whether the topic's settings forbid appending the batch now. It can still succeed as the retry of a batch that they
-     * allowed. Only its header is known to be valid.
+     * Returns whether the topic's settings forbid appending the batch now. It can still succeed as the retry of a batch
+     * that they allowed. Only its header is known to be valid.
      */
     default boolean violatesTopicRules() {
         return false;

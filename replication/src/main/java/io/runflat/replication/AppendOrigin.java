@@ -5,7 +5,7 @@ import java.util.function.LongSupplier;
 /**
  * The client request that carried a batch. Times are monotonic.
  *
- * @param refusals belongs to the request's connection, and identifies it
+ * @param rejections belongs to the request's connection, and identifies it
  * @param client belongs to the same connection
  * @param clientTimeoutMs how long the client waits for the response
  * @param metadataVersion the ACLs that allowed the request are at least as new as this version
@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  * @param reversesRetries whether the client retries batches without a producer ID byte for byte, but not in their order
  */
 public record AppendOrigin(
-        RefusalHistory refusals,
+        RejectionHistory rejections,
         ClientActivity client,
         long arrivalTimeMs,
         int clientTimeoutMs,

@@ -3,7 +3,10 @@ package io.runflat.replication;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** When a replica last received a client's batch, and its log end during the last gap between two batches. Owned by the shard's loop. */
+/**
+ * When a replica last received a client's batch, and its log end during the last gap between two batches. Owned by the
+ * shard's loop.
+ */
 public final class AppendTimes {
     /** A pause of the broker leaves a gap, which the batches that follow it must not replace at once. */
     private static final long MIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -15,7 +18,7 @@ public final class AppendTimes {
 
     /** Call before {@code partition} appends the batch. */
     public void recordAppend(Partition partition, long nowNanos) {
-        if (lastAppendNanos < nowNanos - MIN_GAP_NANOS && partition.isMarkerCommitted()) {
+        if (lastAppendNanos < nowNanos - MIN_GAP_NANOS && partition.isEpochMarkerCommitted()) {
             lastGap =
                     new Gap(lastAppendNanos, nowNanos, partition.getInfo().leaderEpoch(), partition.getLogEndOffset());
         }

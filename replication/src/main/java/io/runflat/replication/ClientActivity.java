@@ -4,8 +4,8 @@ import io.runflat.common.Clock;
 import java.util.concurrent.TimeUnit;
 
 /**
- * What shows whether the client of one connection still waits for its responses. The connection's loop writes it, and any
- * shard reads it. It refers to nothing else of the connection, so it may be kept after the close.
+ * What shows whether the client of one connection still waits for its responses. The connection's loop writes it, and
+ * any shard reads it. It refers to nothing else of the connection, so it may be kept after the close.
  */
 public final class ClientActivity {
     /** After its socket was unread for longer, a client may have closed it behind the requests that are read next. */
@@ -32,14 +32,17 @@ public final class ClientActivity {
         suspensionStartMs = isReading ? NOT_SUSPENDED : nowMs;
     }
 
-    /** Returns for how long the bytes that were read at the monotonic {@code readTimeNanos} may have waited in an unread socket. */
+    /**
+     * Returns for how long the bytes that were read at the monotonic {@code readTimeNanos} may have waited in an unread
+     * socket.
+     */
     public long getReadDelayNanos(long readTimeNanos) {
         long readTimeMs = Math.floorDiv(readTimeNanos, 1_000_000);
         boolean followsDelay = lastReadDelayEndMs <= readTimeMs && lastReadDelayEndMs >= readTimeMs - MAX_READ_DELAY_MS;
         return followsDelay ? readTimeNanos - TimeUnit.MILLISECONDS.toNanos(lastReadDelayStartMs) : 0;
     }
 
-    /** A stopping broker has closed its end. The client reacts by closing its own and retrying all unanswered batches. */
+    /** A stopping broker has closed its end. The client reacts by closing its own and retrying all pending batches. */
     public void markOutputClosed() {
         outputClosed = true;
     }
@@ -52,7 +55,10 @@ public final class ClientActivity {
         return closed;
     }
 
-    /** Returns whether the client has given up its requests, or may have done so unnoticed since the monotonic {@code timeMs}. */
+    /**
+     * Returns whether the client has given up its requests, or may have done so unnoticed since the monotonic
+     * {@code timeMs}.
+     */
     public boolean mayHaveAbandonedRequests(long timeMs, long nowMs) {
         return (closed && !outputClosed)
                 || suspensionStartMs < nowMs - MAX_READ_DELAY_MS

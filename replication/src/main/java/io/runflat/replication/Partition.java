@@ -27,7 +27,10 @@ public interface Partition {
     /** The source of leader hints. */
     PartitionInfo getInfo();
 
-    /** Returns {@link PartitionError#NONE} if this replica leads in {@code leaderEpoch}, which may be {@link #ANY_EPOCH}. */
+    /**
+     * Returns {@link PartitionError#NONE} if this replica leads in {@code leaderEpoch}, which may be
+     * {@link #ANY_EPOCH}.
+     */
     PartitionError checkLeader(int leaderEpoch);
 
     /**
@@ -37,8 +40,9 @@ public interface Partition {
     boolean isLeadershipConfirmed();
 
     /**
-     * Returns whether this replica is known to have still led after {@code timeNanos} on the monotonic clock, so that its
-     * high watermark covers every earlier commit. If not, it asks its followers, and a call after a round trip may succeed.
+     * Returns whether this replica is known to have still led after {@code timeNanos} on the monotonic clock, so that
+     * its high watermark covers every earlier commit. If not, it asks its followers, and a call after a round trip may
+     * succeed.
      */
     default boolean confirmLeadershipAfter(long timeNanos) {
         return isLeadershipConfirmed();
@@ -51,25 +55,25 @@ public interface Partition {
      * Returns whether this replica leads and its epoch marker is committed. Until then, the high watermark may be lower
      * than one that clients have seen.
      */
-    boolean isMarkerCommitted();
+    boolean isEpochMarkerCommitted();
 
     /**
-     * Returns whether this replica is in {@code clientRack} and is a complete ISR member with a stream from its leader and a lease from the controller,
-     * so that clients may read what it knows to be committed.
+     * Returns whether this replica is in {@code clientRack} and is a complete ISR member with a stream from its leader
+     * and a lease from the controller, so that clients may read what it knows to be committed.
      */
     boolean canServeFollowerReads(String clientRack);
 
     /**
-     * If {@link #canServeFollowerReads}, returns whether the high watermark covers every commit before {@code timeNanos}. If
-     * that is unknown, it asks the leader, and the caller polls.
+     * If {@link #canServeFollowerReads}, returns whether the high watermark covers every commit before
+     * {@code timeNanos}. If that is unknown, it asks the leader, and the caller polls.
      */
     default boolean isFollowerCurrentAt(long timeNanos) {
         return false;
     }
 
     /**
-     * On the leader, returns whether the follower on {@code brokerId} can serve reads. If so, it gets each high watermark
-     * at once for the rest of this leader epoch.
+     * On the leader, returns whether the follower on {@code brokerId} can serve reads. If so, it gets each high
+     * watermark at once for the rest of this leader epoch.
      */
     boolean delegateReads(int brokerId);
 
@@ -80,15 +84,18 @@ public interface Partition {
     long getLogStartOffset();
 
     /**
-     * The log start that a leader may show to clients, since no election lowers it. It trails {@link #getLogStartOffset} while a
-     * deletion is being replicated, and the listeners run when it rises. It is {@link #UNKNOWN_OFFSET} on a follower, and can be
-     * until the marker commits.
+     * The log start that a leader may show to clients, since no election lowers it. It trails
+     * {@link #getLogStartOffset} while a deletion is being replicated, and the listeners run when it rises. It is
+     * {@link #UNKNOWN_OFFSET} on a follower, and can be until the marker commits.
      */
     default long getCommittedLogStartOffset() {
         return getLogStartOffset();
     }
 
-    /** Records that a client waits for the pending deletions, so that a leader with a stalled disk does not defer its handover. */
+    /**
+     * Records that a client waits for the pending deletions, so that a leader with a stalled disk does not defer its
+     * handover.
+     */
     default void recordLogStartWait() {}
 
     /** On a follower, the part of the leader's high watermark that it has learned and received. */
@@ -104,15 +111,16 @@ public interface Partition {
     EpochHistory getEpochHistory();
 
     /**
-     * Appends one validated batch, in call order, and completes when the high watermark covers it. Overwrites the batch's
-     * base offset and leader epoch, and does not use {@code source} after returning. Waits briefly for a handover or for
-     * memory. A duplicate from an idempotent producer completes with the original offset.
+     * Appends one validated batch, in call order, and completes when the high watermark covers it. Overwrites the
+     * batch's base offset and leader epoch, and does not use {@code source} after returning. Waits briefly for a
+     * handover or for memory. A duplicate from an idempotent producer completes with the original offset.
      */
     void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback);
 
     /**
-     * On a confirmed leader, returns an offset up to the high watermark that covers every commit before the monotonic {@code fromNanos},
-     * and no batch that was passed to {@link #append} after {@code toNanos}. Returns {@link #UNKNOWN_OFFSET} if none is known.
+     * On a confirmed leader, returns an offset up to the high watermark that covers every commit before the monotonic
+     * {@code fromNanos}, and no batch that was passed to {@link #append} after {@code toNanos}. Returns
+     * {@link #UNKNOWN_OFFSET} if none is known.
      */
     long findEndOffsetBetween(long fromNanos, long toNanos);
 
@@ -142,9 +150,9 @@ public interface Partition {
     void advanceLogStartOffset(long offset, int timeoutMs, Consumer<PartitionError> callback);
 
     /**
-     * Runs {@code listener} after a change of the high watermark, of {@link #isMarkerCommitted}, of the role or the leader
-     * epoch, after a pending read, and after closing. It never runs inside a call to this interface, and it runs after
-     * the callbacks of the appends that the change completed. It may call any method.
+     * Runs {@code listener} after a change of the high watermark, of {@link #isEpochMarkerCommitted}, of the role or
+     * the leader epoch, after a pending read, and after closing. It never runs inside a call to this interface, and it
+     * runs after the callbacks of the appends that the change completed. It may call any method.
      */
     void addListener(Runnable listener);
 

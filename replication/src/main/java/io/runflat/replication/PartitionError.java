@@ -18,7 +18,7 @@ public enum PartitionError {
     INVALID_PRODUCER_EPOCH,
     OUT_OF_ORDER_SEQUENCE_NUMBER,
     /** The batch has no sequence and would overtake the retry of an earlier one. Nothing was appended. */
-    EARLIER_BATCH_REFUSED,
+    EARLIER_BATCH_REJECTED,
     /** The producer is new, and the topic has used its share of the memory for producers. Nothing was appended. */
     TOO_MANY_PRODUCERS,
     /** See {@link AppendCallback#violatesTopicRules}. Nothing was appended. */

@@ -5,12 +5,12 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * The original order of the refused batches of one connection and partition, for a client that {@linkplain
- * AppendOrigin#reversesRetries reverses its retries}. A checksum identifies a batch, since a false match affects only the order.
- * Times are monotonic. Not thread-safe.
+ * The original order of the rejected batches of one connection and partition, for a client that
+ * {@linkplain AppendOrigin#reversesRetries reverses its retries}. A checksum identifies a batch, since a false match
+ * affects only the order. Times are monotonic. Not thread-safe.
  *
- * <p>Such a client sends a new batch only while it has no retry queued. So a new batch that was sent after the oldest batch's
- * refusal had arrived shows that the client has abandoned that batch.
+ * <p>Such a client sends a new batch only while it has no retry queued. So a new batch that was sent after the oldest
+ * batch's rejection had arrived shows that the client has abandoned that batch.
  */
 public final class RetryOrder {
     /** Three times the clients' default limit of requests in flight. */
@@ -40,7 +40,7 @@ public final class RetryOrder {
     }
 
     /** The times are those of the batch's {@link AppendOrigin}. */
-    public void recordRefusal(int checksum, long arrivalTimeMs, LongSupplier responseTimeMs) {
+    public void recordRejection(int checksum, long arrivalTimeMs, LongSupplier responseTimeMs) {
         int index = findIndex(checksum);
         if (index < entries.size()) {
             entries.get(index).hasReturned = false;
@@ -64,8 +64,8 @@ public final class RetryOrder {
     }
 
     /**
-     * Records that a retry was refused only because an earlier batch had not returned. That suggests abandonment only once the
-     * backoffs of the missing batches have ended, which grow with their own attempts.
+     * Records that a retry was rejected only because an earlier batch had not returned. That suggests abandonment only
+     * once the backoffs of the missing batches have ended, which grow with their own attempts.
      */
     public void recordOvertake(int checksum, long arrivalTimeMs) {
         int index = findIndex(checksum);
@@ -73,7 +73,7 @@ public final class RetryOrder {
                 && entries.subList(0, index).stream()
                         .allMatch(entry -> entry.isHeld()
                                 || entry.responseTimeMs.getAsLong()
-                                        <= arrivalTimeMs - RefusalHistory.RETRY_TIMEOUT_MS)) {
+                                        <= arrivalTimeMs - RejectionHistory.RETRY_TIMEOUT_MS)) {
             entries.get(index).overtakeCount++;
         }
     }
@@ -130,7 +130,7 @@ public final class RetryOrder {
     private boolean isOldestAbandoned(long newBatchArrivalTimeMs) {
         return !entries.isEmpty()
                 && entries.getFirst().responseTimeMs.getAsLong()
-                        <= newBatchArrivalTimeMs - RefusalHistory.TRANSIT_TIME_MS;
+                        <= newBatchArrivalTimeMs - RejectionHistory.TRANSIT_TIME_MS;
     }
 
     /** Returns the number of entries for a new batch. */

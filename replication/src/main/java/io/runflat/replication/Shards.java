@@ -8,20 +8,31 @@ import java.util.List;
 public interface Shards {
     List<? extends Shard> getShards();
 
-    /** The latest image. Every shard applies it before any task that is submitted to its loop after this call, but may open a large number of new replicas later. */
+    /**
+     * The latest image. Every shard applies it before any task that is submitted to its loop after this call, but may
+     * open a large number of new replicas later.
+     */
     ClusterImage getImage();
 
-    /** Returns whether the broker is cut off from a cluster that has continued without it, so that its image is outdated. */
+    /**
+     * Returns whether the broker is cut off from a cluster that has continued without it, so that its image is
+     * outdated.
+     */
     default boolean isIsolated() {
         return false;
     }
 
-    /** Returns whether the broker holds a lease from the controller. Without one, it may miss any change of a leader. */
+    /**
+     * Returns whether the broker holds a lease from the controller. Without one, it may miss any change of a leader.
+     */
     default boolean hasLease() {
         return true;
     }
 
-    /** Returns whether the lease was granted after {@code timeNanos}, so that a later {@link #getImage} has every earlier election. */
+    /**
+     * Returns whether the lease was granted after {@code timeNanos}, so that a later {@link #getImage} has every
+     * earlier election.
+     */
     default boolean hasLeaseFromAfter(long timeNanos) {
         return false;
     }

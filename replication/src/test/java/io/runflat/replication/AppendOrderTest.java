@@ -16,7 +16,7 @@ class AppendOrderTest {
     private final TestCluster cluster = new TestCluster();
 
     @Test
-    void batchDoesNotOvertakeTheRetryOfARefusedOne() {
+    void batchDoesNotOvertakeTheRetryOfARejectedOne() {
         cluster.getBroker(1).grantLease(60_000);
         TestBroker leader = cluster.getBroker(1);
         ByteBuf first = createBatch(1);
@@ -26,7 +26,7 @@ class AppendOrderTest {
         cluster.commitIsr(1, 2, 3);
 
         assertThat(cluster.waitForResult(leader.appendFromClient(2, 1)).error)
-                .isEqualTo(PartitionError.EARLIER_BATCH_REFUSED);
+                .isEqualTo(PartitionError.EARLIER_BATCH_REJECTED);
         leader.appendFromClient(100, 2);
         leader.appendBatch(first, 1);
         cluster.waitForResult(leader.appendFromClient(2, 1));
@@ -34,7 +34,7 @@ class AppendOrderTest {
     }
 
     @Test
-    void slowDisksDelayBatchesAndRefuseNone() {
+    void slowDisksDelayBatchesAndRejectNone() {
         List.of(1, 2, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(true));
         List<AppendResult> results = LongStream.range(0, 1_000)
                 .mapToObj(value -> cluster.getBroker(1).appendFromClient(value, 1))
@@ -59,19 +59,19 @@ class AppendOrderTest {
     }
 
     @Test
-    void batchesThatTheOldLeaderRefusesAreStoredInOrderWhateverTheOrderOfTheirRetries() {
+    void batchesThatTheOldLeaderRejectsAreStoredInOrderWhateverTheOrderOfTheirRetries() {
         List<ByteBuf> batches =
                 LongStream.range(0, 4).mapToObj(this::createBatch).toList();
         useReversingClients();
         cluster.handoverTarget = 2;
         cluster.publishImage();
-        List<AppendResult> refusals = batches.stream()
+        List<AppendResult> rejections = batches.stream()
                 .map(batch -> cluster.getBroker(1).appendBatch(batch.copy(), 1))
                 .toList();
         cluster.electLeader(2, List.of(1, 2, 3));
 
-        for (AppendResult refusal : refusals) {
-            assertThat(cluster.waitForResult(refusal).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        for (AppendResult rejection : rejections) {
+            assertThat(cluster.waitForResult(rejection).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
         }
         for (int index = batches.size() - 1; index >= 0; index--) {
             assertThat(sendBatch(2, batches.get(index)).baseOffset).isEqualTo(index);
@@ -178,7 +178,7 @@ class AppendOrderTest {
         int timeoutMs = 30_000;
         cluster.scheduler.runForMs(timeoutMs);
         AppendOrigin origin = new AppendOrigin(
-                new RefusalHistory(),
+                new RejectionHistory(),
                 new ClientActivity(),
                 formerLeader.process.getMonotonicMs() - timeoutMs,
                 timeoutMs,

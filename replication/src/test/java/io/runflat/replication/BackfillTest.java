@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.RecordBatches;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.protocol.RangeRequest;
@@ -100,7 +100,7 @@ class BackfillTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void leavesASilentPeerOnceTheMetadataShowsItsFailure(boolean isFenced) {
+    void leavesAnUnresponsivePeerOnceTheMetadataShowsItsFailure(boolean isFenced) {
         startThird();
         cluster.waitUntil(() -> third.getLog().getRanges().listHeldRanges().size() > 2);
         cluster.isolate(2);
@@ -171,7 +171,7 @@ class BackfillTest {
     }
 
     @Test
-    void declaresALossOnlyOnceEveryPeerHasAnswered() throws IOException {
+    void declaresALossOnlyOnceEveryPeerHasResponded() throws IOException {
         OffsetRange range = first.getLog().getRanges().listHeldRanges().get(1).range();
         first.fileSystem.deleteIfExists(findSegmentFile(first, 1));
         second.crash();

@@ -76,7 +76,7 @@ class BatchFragmentTest {
     }
 
     @Test
-    void transferDoesNotDelayTheRemovalOfASilentFollower() {
+    void transferDoesNotDelayTheRemovalOfAnUnresponsiveFollower() {
         startLatencyBoundTransfer();
         cluster.network.setSlowdown(cluster.getBroker(3).endpoint, TimeUnit.SECONDS.toNanos(5), 0);
         cluster.scheduler.runForMs(400);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.LogPosition;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
 import io.runflat.replication.TestBroker.AppendResult;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,7 +42,7 @@ class CommitRuleTest {
 
         cluster.electLeader(1, List.of(1, 2));
 
-        cluster.waitUntil(() -> cluster.getBroker(1).getPartition().isMarkerCommitted());
+        cluster.waitUntil(() -> cluster.getBroker(1).getPartition().isEpochMarkerCommitted());
         assertThat(cluster.getBroker(1).getPartition().getHighWatermark()).isEqualTo(2);
     }
 
@@ -89,7 +89,7 @@ class CommitRuleTest {
     }
 
     @Test
-    void leaderWithoutALeaseFailsAnAppendWithinTwoSecondsWhenBothFollowersAreSilent() {
+    void leaderWithoutALeaseFailsAnAppendWithinTwoSecondsWhenBothFollowersAreUnresponsive() {
         cluster.isolate(1);
         AppendResult result = leader.append(7);
         cluster.scheduler.runForMs(2_000);
@@ -100,7 +100,7 @@ class CommitRuleTest {
     }
 
     @Test
-    void refusesWritesWithinTwoSecondsWhenBothFollowersAreSilent() {
+    void rejectsWritesWithinTwoSecondsWhenBothFollowersAreUnresponsive() {
         cluster.getBroker(1).grantLease(60_000);
         cluster.isolate(1);
         AppendResult result = leader.append(7);
@@ -129,11 +129,11 @@ class CommitRuleTest {
         cluster.electLeader(2, List.of(2, 3));
         cluster.scheduler.runForMs(500);
         Partition partition = cluster.getBroker(2).getPartition();
-        assertThat(partition.isMarkerCommitted()).isFalse();
+        assertThat(partition.isEpochMarkerCommitted()).isFalse();
         assertThat(partition.getHighWatermark()).isZero();
 
         cluster.getBroker(stalledBrokerId).setDiskStalled(false);
-        cluster.waitUntil(partition::isMarkerCommitted);
+        cluster.waitUntil(partition::isEpochMarkerCommitted);
         assertThat(partition.getHighWatermark()).isEqualTo(1);
     }
 
@@ -232,7 +232,7 @@ class CommitRuleTest {
     }
 
     @Test
-    void leaderWithFailedDiskRefusesWritesWithoutTheController() {
+    void leaderWithFailedDiskRejectsWritesWithoutTheController() {
         leader.fileSystem.getFaults().failOperations((_, _) -> true);
         leader.append(7);
         cluster.waitUntil(() -> leader.directory.getHealth() == DirectoryHealth.FAILED);
@@ -293,7 +293,7 @@ class CommitRuleTest {
 
         cluster.electLeader(3, List.of(2, 3));
 
-        cluster.waitUntil(() -> cluster.getBroker(3).getPartition().isMarkerCommitted());
+        cluster.waitUntil(() -> cluster.getBroker(3).getPartition().isEpochMarkerCommitted());
         assertThat(cluster.getBroker(3).readCommitted()).containsExactly(7L);
     }
 
@@ -311,6 +311,6 @@ class CommitRuleTest {
         cluster.scheduler.runForMs(100);
 
         assertThat(successor.getPartition().getHighWatermark()).isZero();
-        assertThat(successor.getPartition().isMarkerCommitted()).isFalse();
+        assertThat(successor.getPartition().isEpochMarkerCommitted()).isFalse();
     }
 }

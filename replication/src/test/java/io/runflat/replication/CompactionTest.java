@@ -289,7 +289,7 @@ class CompactionTest {
     }
 
     @Test
-    void refusesAPurgedCopyAfterAStaleRange() {
+    void rejectsAPurgedCopyAfterAStaleRange() {
         purgeTombstoneWithoutThird();
         cluster.isolate(3);
         third.start();
@@ -434,7 +434,7 @@ class CompactionTest {
     }
 
     @Test
-    void refusesAnUncompactedCopyBeforeAPurgedRange() {
+    void rejectsAnUncompactedCopyBeforeAPurgedRange() {
         purgeTombstoneWithoutThird();
 
         assertThat(first.getLog().getRanges().admitRange(new OffsetRange(0, 1), CompactionState.NOT_COMPACTED))

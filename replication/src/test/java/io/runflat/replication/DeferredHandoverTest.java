@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.RecordBatches;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.ReadStatus;
 import java.util.ArrayList;
@@ -17,7 +17,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A leader with a stalled disk defers its handover for a producer without idempotence, and other clients wait for that disk. */
+/**
+ * A leader with a stalled disk defers its handover for a producer without idempotence, and other clients wait for that
+ * disk.
+ */
 class DeferredHandoverTest {
     private static final long CONNECTION_ID = 1;
     private static final long IDEMPOTENT_CONNECTION_ID = 2;

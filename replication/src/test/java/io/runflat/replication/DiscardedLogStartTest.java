@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * Broker 3 wins a forced election. Broker 2 rejoins the ISR from the discarded history, which appended further records and then
- * raised the log start, as the group log does after a snapshot.
+ * Broker 3 wins a forced election. Broker 2 rejoins the ISR from the discarded history, which appended further records
+ * and then raised the log start, as the group log does after a snapshot.
  */
 class DiscardedLogStartTest {
     private static final int LAST_OFFSET_DELTA_INDEX = 23;
@@ -45,7 +45,9 @@ class DiscardedLogStartTest {
         assertThat(second.readCommitted()).isEqualTo(listValues(0, 10));
     }
 
-    /** Broker 2 has removed the segments and epoch markers of the deleted records, and has its first batch only on disk. */
+    /**
+     * Broker 2 has removed the segments and epoch markers of the deleted records, and has its first batch only on disk.
+     */
     @Test
     void restartedFollowerRestoresDeletedSegmentsAndEpochs() {
         cluster.topicConfig = TopicConfig.create(Map.of("segment.bytes", "4096"), Map.of());
@@ -114,7 +116,9 @@ class DiscardedLogStartTest {
         assertThat(second.readRecords()).hasSize(102).isEqualTo(third.readRecords());
     }
 
-    /** A lower start would make the batch absent, although its offsets from the start on may have no other good copy. */
+    /**
+     * A lower start would make the batch absent, although its offsets from the start on may have no other good copy.
+     */
     @Test
     void followerKeepsThePartlyDeletedBatchIfTheWinnerIsDamaged() {
         commitCompactedPrefix();
@@ -164,7 +168,9 @@ class DiscardedLogStartTest {
                 .allSatisfy(broker -> assertThat(broker.readCommitted()).isEqualTo(listValues(0, 10)));
     }
 
-    /** The metadata shows only that the winner is incomplete, not that its absent range is above the deleted offsets. */
+    /**
+     * The metadata shows only that the winner is incomplete, not that its absent range is above the deleted offsets.
+     */
     @Test
     @ExpectedToFail(value = "backfilling-leader-adopts-reverted-deletion", withExceptions = AssertionError.class)
     void successorOfAnIncompleteWinnerKeepsTheLoweredStart() {
@@ -204,7 +210,10 @@ class DiscardedLogStartTest {
         cluster.scheduler.runForMs(10_000);
     }
 
-    /** Broker 2 leads with a lowered start and without the records when broker 1 returns. No backfill asks a fenced broker. */
+    /**
+     * Broker 2 leads with a lowered start and without the records when broker 1 returns. No backfill asks a fenced
+     * broker.
+     */
     private void crashWinnerDuringBackfill() {
         second.fenced = true;
         third.fenced = true;

@@ -38,7 +38,10 @@ class FollowerFuzzTest extends FuzzTest {
     private static final int LEADER_EPOCH = 2;
     private static final int PRODUCER_ID = 7;
 
-    /** Broker 2 follows the peer. It has two committed batches in a corrupt segment and an uncommitted one, all of epoch 0. */
+    /**
+     * Broker 2 follows the peer. It has two committed batches in a corrupt segment and an uncommitted one, all of epoch
+     * 0.
+     */
     private static final class Fixture {
         final TestCluster cluster = new TestCluster();
         final TestBroker follower = cluster.getBroker(2);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
-import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicConfig;
@@ -44,8 +44,8 @@ class ForcedElectionTest {
         commitRange(510, 800);
         fourth.start();
         cluster.electLeader(PartitionInfo.NO_BROKER, List.of());
-        cluster.waitUntil(() -> findAnswer(4) != null);
-        assertThat(findAnswer(4).missingRanges()).containsExactly(new OffsetRange(0, 500));
+        cluster.waitUntil(() -> findReply(4) != null);
+        assertThat(findReply(4).missingRanges()).containsExactly(new OffsetRange(0, 500));
 
         List.of(first, second).forEach(TestBroker::crash);
         forceElection(4);
@@ -141,7 +141,9 @@ class ForcedElectionTest {
         });
     }
 
-    /** The peers have not learned of the election, so they still serve ranges that are clean in the discarded history. */
+    /**
+     * The peers have not learned of the election, so they still serve ranges that are clean in the discarded history.
+     */
     @Test
     void backfilledRangeIsCompactedAgainstRecordsAtReusedOffsets() {
         enableCompaction();
@@ -259,10 +261,10 @@ class ForcedElectionTest {
         cluster.commitValues(LongStream.range(startValue, endValue).toArray());
     }
 
-    private ReportPositionsRequest.Answer findAnswer(int brokerId) {
+    private ReportPositionsRequest.Reply findReply(int brokerId) {
         return cluster.positionReports.stream()
                 .filter(report -> report.brokerId() == brokerId)
-                .map(report -> report.answers().getFirst())
+                .map(report -> report.replies().getFirst())
                 .findFirst()
                 .orElse(null);
     }

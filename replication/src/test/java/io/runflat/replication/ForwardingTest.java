@@ -86,7 +86,7 @@ class ForwardingTest {
         cluster.scheduler.runForMs(36_000);
         formerLeader.process.resume();
 
-        assertRefusedAndStored(stale, 1L, 2L);
+        assertRejectedAndStored(stale, 1L, 2L);
     }
 
     @Test
@@ -96,7 +96,7 @@ class ForwardingTest {
         cluster.scheduler.runForMs(36_000);
         client.setReading(true, formerLeader.process);
 
-        assertRefusedAndStored(formerLeader.appendBatch(batch.copy(), CONNECTION_ID));
+        assertRejectedAndStored(formerLeader.appendBatch(batch.copy(), CONNECTION_ID));
     }
 
     @Test
@@ -105,14 +105,14 @@ class ForwardingTest {
         cluster.scheduler.runForMs(5);
         formerLeader.getClient(CONNECTION_ID).markClosed();
 
-        assertRefusedAndStored(stale);
+        assertRejectedAndStored(stale);
     }
 
     @Test
     void batchThatFollowsItsRetryIsNotStored() {
         sendBatch(leader, batch);
 
-        assertRefusedAndStored(formerLeader.appendBatch(batch.copy(), CONNECTION_ID), 1L);
+        assertRejectedAndStored(formerLeader.appendBatch(batch.copy(), CONNECTION_ID), 1L);
     }
 
     @Test
@@ -123,7 +123,7 @@ class ForwardingTest {
         cluster.scheduler.runForMs(5_000);
         leader.process.resume();
 
-        assertRefusedAndStored(stale);
+        assertRejectedAndStored(stale);
     }
 
     @Test
@@ -135,13 +135,13 @@ class ForwardingTest {
                 cluster.security.deletedUsers());
         cluster.publishImage(2, 3);
 
-        assertRefusedAndStored(formerLeader.appendBatch(batch.copy(), CONNECTION_ID));
+        assertRejectedAndStored(formerLeader.appendBatch(batch.copy(), CONNECTION_ID));
     }
 
     @Test
     void firstDirectBatchOfAnIdleClientWaitsForTheOneInTransit() {
         AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
-        cluster.scheduler.runForMs(RefusalHistory.TRANSIT_TIME_MS);
+        cluster.scheduler.runForMs(RejectionHistory.TRANSIT_TIME_MS);
         formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
 
         cluster.waitForResult(second);
@@ -163,10 +163,10 @@ class ForwardingTest {
     /** The retry of batch 1 arrives between batches 2 and 3, while the leader holds the connection's first batch. */
     @Test
     void newBatchDoesNotOvertakeOneThatWaitedForARetry() {
-        AppendResult refused = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
+        AppendResult rejected = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
         cluster.electLeader(1, List.of(1, 2, 3));
         formerLeader.appendFromClient(2, CONNECTION_ID);
-        assertThat(cluster.waitForResult(refused).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(cluster.waitForResult(rejected).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
         formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
         formerLeader.appendFromClient(3, CONNECTION_ID);
         cluster.scheduler.runForMs(1_000);
@@ -177,12 +177,12 @@ class ForwardingTest {
     @Test
     void reelectedLeaderDoesNotAppendAheadOfABatchThatItIsForwarding() {
         leader.process.pause();
-        AppendResult refused = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
+        AppendResult rejected = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
         cluster.scheduler.runForMs(5);
         cluster.electLeader(1, List.of(1, 3));
         ByteBuf secondBatch = createBatch(2);
         AppendResult second = formerLeader.appendBatch(secondBatch.copy(), CONNECTION_ID);
-        assertThat(cluster.waitForResult(refused).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(cluster.waitForResult(rejected).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
         sendBatch(formerLeader, batch);
         if (cluster.waitForResult(second).error != PartitionError.NONE) {
             sendBatch(formerLeader, secondBatch);
@@ -208,7 +208,7 @@ class ForwardingTest {
     void batchThatViolatesTheTopicRulesIsNotForwarded() {
         formerLeader.batchesViolateTopicRules = true;
 
-        assertRefusedAndStored(formerLeader.appendBatch(batch.copy(), CONNECTION_ID));
+        assertRejectedAndStored(formerLeader.appendBatch(batch.copy(), CONNECTION_ID));
     }
 
     @Test
@@ -221,7 +221,7 @@ class ForwardingTest {
         assertThat(queued.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
     }
 
-    private void assertRefusedAndStored(AppendResult result, Long... expectedValues) {
+    private void assertRejectedAndStored(AppendResult result, Long... expectedValues) {
         assertThat(cluster.waitForResult(result).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
         cluster.scheduler.runForMs(1_000);
         assertThat(leader.getLog().getEndOffset()).isEqualTo(expectedValues.length);

@@ -101,7 +101,7 @@ class FullFollowerElectionTest {
     @Test
     void commonPrefixEndsInTheLastEpochThatBothLogsHave() {
         cluster.electLeader(2, List.of(1, 2, 3));
-        cluster.waitUntil(second.getPartition()::isMarkerCommitted);
+        cluster.waitUntil(second.getPartition()::isEpochMarkerCommitted);
         commitValues(10);
         waitUntilDurable(first);
         first.crash();
@@ -139,7 +139,7 @@ class FullFollowerElectionTest {
     private void divergeThird() {
         first.crash();
         cluster.electLeader(2, List.of(2, 3));
-        cluster.waitUntil(second.getPartition()::isMarkerCommitted);
+        cluster.waitUntil(second.getPartition()::isEpochMarkerCommitted);
         divergeThirdAfter(50);
     }
 

@@ -41,7 +41,7 @@ class FullFollowerTest {
         cluster.waitUntil(() ->
                 cluster.proposals.stream().anyMatch(proposal -> proposal.isr().contains(3)));
         cluster.commitIsr(2, 3);
-        cluster.waitUntil(second.getPartition()::isMarkerCommitted);
+        cluster.waitUntil(second.getPartition()::isEpochMarkerCommitted);
     }
 
     @Test

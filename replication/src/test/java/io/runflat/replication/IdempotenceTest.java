@@ -99,7 +99,7 @@ class IdempotenceTest {
     }
 
     @Test
-    void heldBatchIsRefusedOnceItDelaysTheResponseToARetry() {
+    void heldBatchIsRejectedOnceItDelaysTheResponseToARetry() {
         sendAndWait(0, 0);
         cluster.electLeader(2, List.of(1, 2, 3));
         AppendResult early = send(0, 3);
@@ -112,7 +112,7 @@ class IdempotenceTest {
     }
 
     @Test
-    void heldBatchIsRefusedWhenLeadershipEnds() {
+    void heldBatchIsRejectedWhenLeadershipEnds() {
         sendAndWait(0, 0);
         cluster.electLeader(2, List.of(1, 2, 3));
         AppendResult early = send(0, 2);
@@ -141,7 +141,7 @@ class IdempotenceTest {
     }
 
     @Test
-    void secondBatchOfNewProducerIsNotAcceptedWhileTheFirstIsRefused() {
+    void secondBatchOfNewProducerIsNotAcceptedWhileTheFirstIsRejected() {
         cluster.getBroker(1).grantLease(60_000);
         for (int attempt = 0; attempt < 3; attempt++) {
             cluster.commitIsr(1);
@@ -230,7 +230,7 @@ class IdempotenceTest {
     }
 
     @Test
-    void gapAfterRefusalByFutureLeaderIsRetriable() {
+    void gapAfterRejectionByFutureLeaderIsRetriable() {
         sendAndWait(0, 0);
         assertThat(cluster.waitForResult(cluster.getBroker(2).append(1, PRODUCER_ID, 0, 1)).error)
                 .isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
@@ -253,7 +253,7 @@ class IdempotenceTest {
     }
 
     @Test
-    void gapIsSequenceErrorOnceTheRefusedBatchIsAbandoned() {
+    void gapIsSequenceErrorOnceTheRejectedBatchIsAbandoned() {
         cluster.getBroker(1).grantLease(60_000);
         sendAndWait(0, 0);
         cluster.commitIsr(1);
@@ -261,7 +261,7 @@ class IdempotenceTest {
         cluster.commitIsr(1, 2, 3);
         assertThat(sendAndWait(0, 2).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
 
-        cluster.scheduler.runForMs(RefusalHistory.RETRY_TIMEOUT_MS);
+        cluster.scheduler.runForMs(RejectionHistory.RETRY_TIMEOUT_MS);
         assertSequenceErrorOnRetry(0, 2);
     }
 
@@ -288,7 +288,7 @@ class IdempotenceTest {
     }
 
     @Test
-    void refusalChangesNoStateAndReportsNoOffset() {
+    void rejectionChangesNoStateAndReportsNoOffset() {
         sendAndWait(0, 0);
         assertSequenceErrorOnRetry(0, 2);
         AppendResult gap = sendAndWait(0, 2);

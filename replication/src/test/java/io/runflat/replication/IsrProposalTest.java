@@ -3,10 +3,10 @@ package io.runflat.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
-import io.runflat.controller.protocol.ControllerError;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterPartitionsRequest.Admission;
+import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.control.protocol.ControllerError;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.Impairment;
 import io.runflat.replication.TestBroker.AppendResult;
@@ -40,7 +40,7 @@ class IsrProposalTest {
     }
 
     @Test
-    void replacesRefusedProposalWithOneThatOnlyRaisesTheEpoch() {
+    void replacesRejectedProposalWithOneThatOnlyRaisesTheEpoch() {
         cluster.proposalResult = ControllerError.INELIGIBLE_REPLICA;
         cluster.commitIsr(1, 2);
         cluster.waitUntil(() -> cluster.proposals.size() == 2);
@@ -69,7 +69,7 @@ class IsrProposalTest {
     }
 
     @Test
-    void admitsDegradedFollowerOnlyIfWritesWouldBeRefusedWithoutIt() {
+    void admitsDegradedFollowerOnlyIfWritesWouldBeRejectedWithoutIt() {
         follower.reportedHealth = DirectoryHealth.DEGRADED;
         follower.setDiskStalled(true);
         cluster.commitValues(7);
@@ -308,7 +308,7 @@ class IsrProposalTest {
     }
 
     @Test
-    void drainsBeforeHandoverAndRefusesHeldAppendsAfterIt() {
+    void drainsBeforeHandoverAndRejectsHeldAppendsAfterIt() {
         cluster.getBroker(2).setDiskStalled(true);
         follower.setDiskStalled(true);
         AppendResult appended = leader.append(7);
@@ -353,7 +353,7 @@ class IsrProposalTest {
     }
 
     @Test
-    void proposesRemovalAtFirstAppendIfConnectionIsAlreadySilent() {
+    void proposesRemovalAtFirstAppendIfConnectionIsAlreadyUnresponsive() {
         cluster.commitValues(7);
         cluster.scheduler.runForMs(100);
         follower.process.pause();
@@ -367,7 +367,7 @@ class IsrProposalTest {
     }
 
     @Test
-    void doesNotWaitForSubscriptionOfFollowerWhoseConnectionIsSilent() {
+    void doesNotWaitForSubscriptionOfFollowerWhoseConnectionIsUnresponsive() {
         follower.process.pause();
         cluster.scheduler.runForMs(1_000);
 

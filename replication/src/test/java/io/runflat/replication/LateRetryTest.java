@@ -21,7 +21,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Retries that arrive after elections, after the removal of their original, or after the expiration of their producer. */
+/**
+ * Retries that arrive after elections, after the removal of their original, or after the expiration of their producer.
+ */
 class LateRetryTest {
     private static final long PRODUCER_ID = 42;
     private static final int BASE_TIMESTAMP_INDEX = 27;
@@ -72,7 +74,7 @@ class LateRetryTest {
     }
 
     @Test
-    void otherRecordsAtTheSequenceOfARetriedBatchAreRefused() {
+    void otherRecordsAtTheSequenceOfARetriedBatchAreRejected() {
         retryAheadOfNewBatches(createBatch(1));
         deleteRecords();
 
@@ -159,7 +161,10 @@ class LateRetryTest {
         assertThat(sendBatch(batch).error).isEqualTo(PartitionError.NONE);
     }
 
-    /** Like a Java producer that gets no success for sequence 1, but for the four after it, and sends four more behind the retry. */
+    /**
+     * Like a Java producer that gets no success for sequence 1, but for the four after it, and sends four more behind
+     * the retry.
+     */
     private AppendResult retryAheadOfNewBatches(ByteBuf batch) {
         cluster.getBroker(1).clientsReverseRetries = true;
         sendBatch(createBatch(0));
@@ -324,7 +329,7 @@ class LateRetryTest {
         assertThat(sendUntilAccepted(createBatch(1)).error).isEqualTo(PartitionError.NONE);
     }
 
-    /** Sarama 1.50 can hang after the two refusals that precede the acceptance. */
+    /** Sarama 1.50 can hang after the two rejections that precede the acceptance. */
     @Test
     @ExpectedToFail(value = "expired-producer-is-refused-twice", withExceptions = AssertionError.class)
     void expiredProducerWhoseBatchesAreDeletedIsAcceptedAtTheFirstAttempt() {

@@ -150,9 +150,9 @@ class LeadershipConfirmationTest {
     void isrDoesNotConfirmABrokerThatKnowsOfItsFencing() {
         leader.setIsolated(true);
         assertThat(isConfirmed()).isFalse();
-        TestBroker.AppendResult refused = leader.append(1);
+        TestBroker.AppendResult rejected = leader.append(1);
         cluster.scheduler.runForMs(500);
-        assertThat(refused.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(rejected.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
 
         leader.setIsolated(false);
         assertThat(isConfirmed()).isTrue();

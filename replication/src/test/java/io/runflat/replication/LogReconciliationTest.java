@@ -37,9 +37,8 @@ class LogReconciliationTest {
 
         assertThat(cluster.positionReports)
                 .filteredOn(report -> report.brokerId() == 2)
-                .flatExtracting(report -> report.answers())
-                .allMatch(
-                        answer -> answer.leaderEpoch() == 1 && answer.position().equals(new LogPosition(0, 1)));
+                .flatExtracting(report -> report.replies())
+                .allMatch(reply -> reply.leaderEpoch() == 1 && reply.position().equals(new LogPosition(0, 1)));
     }
 
     @Test
@@ -49,15 +48,15 @@ class LogReconciliationTest {
         third.hasSecondDirectory = true;
         third.start();
         PartitionLog otherCopy = third.secondDirectory.getLogStore(0).createLog(TestCluster.PARTITION_ID);
-        otherCopy.appendMarker(1);
+        otherCopy.appendEpochMarker(1);
 
         cluster.electLeader(PartitionInfo.NO_BROKER, List.of());
 
         cluster.waitUntil(() -> cluster.positionReports.stream().anyMatch(report -> report.brokerId() == 3));
         assertThat(cluster.positionReports)
                 .filteredOn(report -> report.brokerId() == 3)
-                .flatExtracting(report -> report.answers())
-                .allMatch(answer -> answer.directoryId().equals(third.directory.getId()));
+                .flatExtracting(report -> report.replies())
+                .allMatch(reply -> reply.directoryId().equals(third.directory.getId()));
     }
 
     @Test
@@ -91,7 +90,7 @@ class LogReconciliationTest {
         cluster.commitValues(2);
         cluster.waitForCatchUp(2);
         assertThat(second.readCommitted()).containsExactly(1L, 2L);
-        assertThat(second.getLog().getEpochHistory().findNextMarker(0)).isEqualTo(new LogPosition(2, 1));
+        assertThat(second.getLog().getEpochHistory().findNextEpochMarker(0)).isEqualTo(new LogPosition(2, 1));
     }
 
     @Test

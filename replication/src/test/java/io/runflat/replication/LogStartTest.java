@@ -58,7 +58,7 @@ class LogStartTest {
         assertThat(second.getPartition().getCommittedLogStartOffset()).isEqualTo(Partition.UNKNOWN_OFFSET);
 
         cluster.publishImage();
-        cluster.waitUntil(() -> second.getPartition().isMarkerCommitted());
+        cluster.waitUntil(() -> second.getPartition().isEpochMarkerCommitted());
         assertThat(second.getPartition().getCommittedLogStartOffset()).isEqualTo(2);
         assertThat(List.of(first, third)).allMatch(broker -> broker.getLog().getStartOffset() == 2);
     }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.TopicId;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.metadata.TopicCreation;
 import io.runflat.replication.TestBroker.AppendResult;
 import java.util.List;
@@ -78,7 +78,7 @@ class NewReplicaTest {
         fourth.setDiskStalled(true);
         var store = fourth.directory.getLogStore(0);
         var log = store.createLog(TestCluster.PARTITION_ID);
-        log.appendMarker(0);
+        log.appendEpochMarker(0);
         store.deleteLog(log);
         cluster.waitUntil(() -> fourth.directory.getHealth() == DirectoryHealth.DEGRADED);
 

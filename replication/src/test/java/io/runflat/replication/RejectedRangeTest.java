@@ -28,7 +28,10 @@ class RejectedRangeTest {
     private final TestBroker second = cluster.getBroker(2);
     private final TestBroker third = cluster.getBroker(3);
 
-    /** Broker 2 still has the batch that crosses the end of the absent range. Broker 1 has a gap there, which can be clipped. */
+    /**
+     * Broker 2 still has the batch that crosses the end of the absent range. Broker 1 has a gap there, which can be
+     * clipped.
+     */
     @Test
     void continuesWithAPeerThatHasAnotherCompactionState() {
         second.compactionLoop.setStalled(true);

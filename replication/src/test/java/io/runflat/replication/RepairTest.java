@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.metadata.Substitute;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.ReadStatus;
@@ -133,7 +133,7 @@ class RepairTest {
     }
 
     @Test
-    void followersCatchUpPastALostRangeAndRefuseToServeIt() throws IOException {
+    void followersCatchUpPastALostRangeAndRejectToServeIt() throws IOException {
         OffsetRange lost = loseRange();
         cluster.commitIsr(1, 2, 3);
         cluster.commitValues(RECORD_COUNT);
@@ -288,7 +288,10 @@ class RepairTest {
         broker.fileSystem.corruptByte(findFile(broker, ".log"), position);
     }
 
-    /** Returns the position of the last index entry at or below {@code offset}. An entry has 28 bytes and starts with both. */
+    /**
+     * Returns the position of the last index entry at or below {@code offset}. An entry has 28 bytes and starts with
+     * both.
+     */
     private static long findIndexedPosition(TestBroker broker, long offset) throws IOException {
         ByteBuffer slots = ByteBuffer.allocate(1_024);
         try (FileHandle file = broker.fileSystem.openFile(findFile(broker, ".index"), FileSystem.OpenMode.BUFFERED)) {

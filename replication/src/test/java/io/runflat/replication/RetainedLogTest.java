@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.PartitionInfo;
@@ -42,7 +42,7 @@ class RetainedLogTest {
     }
 
     @Test
-    void unassignedLogAnswersALogSearchEvenIfTheSettingIsRemoved() {
+    void unassignedLogRespondsToALogSearchEvenIfTheSettingIsRemoved() {
         cluster.commitValues(1, 2, 3);
         cluster.waitForCatchUp(3);
         LogPosition position = cluster.getBroker(3).getLog().getEndPosition();
@@ -53,10 +53,10 @@ class RetainedLogTest {
         cluster.positionReports.clear();
         cluster.scheduler.runForMs(1_000);
 
-        assertThat(findLastReport(3).answers())
-                .map(ReportPositionsRequest.Answer::position)
+        assertThat(findLastReport(3).replies())
+                .map(ReportPositionsRequest.Reply::position)
                 .containsExactly(position);
-        assertThat(findLastReport(4).answers()).isEmpty();
+        assertThat(findLastReport(4).replies()).isEmpty();
         assertThat(findLastReport(4).search().metadataVersion())
                 .isEqualTo(findLastReport(3).search().metadataVersion());
 
@@ -119,7 +119,7 @@ class RetainedLogTest {
         third.hasSecondDirectory = true;
         third.start();
         LogStore otherStore = third.secondDirectory.getLogStore(0);
-        otherStore.createLog(TestCluster.PARTITION_ID).appendMarker(1);
+        otherStore.createLog(TestCluster.PARTITION_ID).appendEpochMarker(1);
         cluster.commitIsr(1, 2);
         cluster.waitForCatchUp(3);
         cluster.commitIsr(1, 2, 3);
@@ -141,15 +141,15 @@ class RetainedLogTest {
         third.hasSecondDirectory = true;
         third.start();
         PartitionLog newerLog = third.secondDirectory.getLogStore(0).createLog(TestCluster.PARTITION_ID);
-        newerLog.appendMarker(1);
+        newerLog.appendEpochMarker(1);
         LogPosition newerPosition = newerLog.getEndPosition();
         assertThat(newerPosition).isGreaterThan(third.getLog().getEndPosition());
 
         startLogSearch();
 
-        ReportPositionsRequest.Answer answer = findLastReport(3).answers().getFirst();
-        assertThat(answer.position()).isEqualTo(newerPosition);
-        assertThat(answer.directoryId()).isEqualTo(third.secondDirectory.getId());
+        ReportPositionsRequest.Reply reply = findLastReport(3).replies().getFirst();
+        assertThat(reply.position()).isEqualTo(newerPosition);
+        assertThat(reply.directoryId()).isEqualTo(third.secondDirectory.getId());
 
         cluster.electLeader(3, List.of(3));
         cluster.waitUntil(() -> newerLog.getEndEpoch() == cluster.leaderEpoch);
@@ -180,9 +180,9 @@ class RetainedLogTest {
         cluster.waitUntil(() -> third.getLog().getEndEpoch() == 2);
 
         startLogSearch();
-        List<EpochMarker> markers = findLastReport(1).answers().getFirst().markers();
+        List<EpochMarker> markers = findLastReport(1).replies().getFirst().markers();
         assertThat(markers).map(EpochMarker::epoch).containsExactly(0, 1);
-        assertThat(findLastReport(3).answers().getFirst().markers()).containsExactly(markers.getFirst());
+        assertThat(findLastReport(3).replies().getFirst().markers()).containsExactly(markers.getFirst());
         electAndAdmitThird(1);
 
         assertThat(third.readCommitted()).containsExactly(1L, 10L, 11L);
@@ -190,7 +190,7 @@ class RetainedLogTest {
     }
 
     @Test
-    void answerHasMarkersUntilTheLogFollowsTheSearchWinner() {
+    void replyHasMarkersUntilTheLogFollowsTheSearchWinner() {
         cluster.commitValues(1, 2, 3);
         cluster.replicas.forEach(cluster::waitForCatchUp);
         startLogSearch();
@@ -201,7 +201,7 @@ class RetainedLogTest {
 
         ReportPositionsRequest report = findLastReport(1);
         assertThat(report.search()).isNull();
-        assertThat(report.answers().getFirst().markers()).hasSize(1);
+        assertThat(report.replies().getFirst().markers()).hasSize(1);
     }
 
     @Test
@@ -214,7 +214,7 @@ class RetainedLogTest {
         assertThat(leader.getLog().getStartOffset()).isZero();
 
         requestDeletion(cluster.leaderEpoch);
-        cluster.waitUntil(() -> findLastReport(1).answers().getFirst().logStartOffset() == 1);
+        cluster.waitUntil(() -> findLastReport(1).replies().getFirst().logStartOffset() == 1);
         leader.crash();
         leader.start();
         assertThat(cluster.getBroker(3).getLog().getStartOffset()).isZero();
@@ -296,7 +296,7 @@ class RetainedLogTest {
         for (TestBroker broker : List.of(leader, cluster.getBroker(3))) {
             ByteBuf batch = broker.createBatch(10L * broker.id, -1, -1, -1);
             RecordBatches.setPosition(batch, 0, 1, 1);
-            broker.getLog().appendMarker(1, EpochMarker.UNKNOWN_ID);
+            broker.getLog().appendEpochMarker(1, EpochMarker.UNKNOWN_ID);
             broker.getLog().appendBatch(batch, 0, TestBroker.BATCH_SIZE);
         }
 
@@ -324,7 +324,10 @@ class RetainedLogTest {
         assertThat(cluster.getBroker(3).readCommitted()).containsExactly(1L, 10L);
     }
 
-    /** Starts a log search in which epoch 1 has no records, and starts at offset 2 on broker 1 and at offset 1 on broker 3. */
+    /**
+     * Starts a log search in which epoch 1 has no records, and starts at offset 2 on broker 1 and at offset 1 on broker
+     * 3.
+     */
     private void startEpochAtTwoOffsets(long leaderMarkerId, long followerMarkerId) {
         cluster.commitValues(1);
         cluster.replicas.forEach(cluster::waitForCatchUp);
@@ -332,11 +335,14 @@ class RetainedLogTest {
         ByteBuf batch = leader.createBatch(10, -1, -1, -1);
         RecordBatches.setPosition(batch, 0, 0, 1);
         leader.getLog().appendBatch(batch, 0, TestBroker.BATCH_SIZE);
-        leader.getLog().appendMarker(1, leaderMarkerId);
-        cluster.getBroker(3).getLog().appendMarker(1, followerMarkerId);
+        leader.getLog().appendEpochMarker(1, leaderMarkerId);
+        cluster.getBroker(3).getLog().appendEpochMarker(1, followerMarkerId);
     }
 
-    /** The lost entries give leader epoch 1 to broker 1, and controllers that continue from an old disk give it to broker 3. */
+    /**
+     * The lost entries give leader epoch 1 to broker 1, and controllers that continue from an old disk give it to
+     * broker 3.
+     */
     private void forkHistories(long[] lostValues, long[] continuedValues) {
         cluster.replicas = List.of(1, 2, 3, 4);
         cluster.commitIsr(1, 2, 3, 4);

@@ -171,7 +171,7 @@ class RetentionTest {
         configureCompactedTopic();
         replicas.forEach(broker -> broker.compactionLoop.setLatencyNanos(5_000_000_000L, 5_000_000_000L));
         for (int key = 0; key < 600; key++) {
-            // The leader may delay or refuse the batch.
+            // The leader may delay or reject the batch.
             cluster.waitForResult(first.append(encodeRecord(key, 0)));
             cluster.scheduler.runForMs(100);
         }
@@ -270,7 +270,9 @@ class RetentionTest {
         assertThat(first.getLog().getSizeBytes()).isLessThan(20_000);
     }
 
-    /** The key map takes 192 keys, and the second broker is elected with the tombstones in its tail or newest segment. */
+    /**
+     * The key map takes 192 keys, and the second broker is elected with the tombstones in its tail or newest segment.
+     */
     @ParameterizedTest
     @ValueSource(ints = {0, 15_000})
     void electionBetweenThePassesOfABacklogAppliesKeysUpToTheLogEnd(int minLagMs) {
@@ -471,7 +473,10 @@ class RetentionTest {
         assertElectionOfSecondDeletesNothing();
     }
 
-    /** The maps take 192 and 24 keys. 70 tombstones of 69 bytes and 75 values of 200 bytes fit into {@code retention.bytes}. */
+    /**
+     * The maps take 192 and 24 keys. 70 tombstones of 69 bytes and 75 values of 200 bytes fit into
+     * {@code retention.bytes}.
+     */
     @ParameterizedTest
     @ValueSource(ints = {5_000, 700})
     void newLeaderDeletesByTheSizeAfterTombstonesWithinTheMinimumLag(int keyMapBytes) {
@@ -583,7 +588,9 @@ class RetentionTest {
         assertThat(second.getLog().getStartOffset()).isBetween(240L, 304L);
     }
 
-    /** Leaves 80,000 bytes of live records under a limit of 20,000, 20 s after a replay and with a minimum lag of 100 s. */
+    /**
+     * Leaves 80,000 bytes of live records under a limit of 20,000, 20 s after a replay and with a minimum lag of 100 s.
+     */
     private void electSecondWithReplayedRecord() {
         writeWithoutCompaction(IntStream.range(0, 400));
         configureTopic(Map.of(
@@ -625,7 +632,10 @@ class RetentionTest {
         assertThat(second.getLog().getSizeBytes()).isLessThan(20_000);
     }
 
-    /** The first segment has one live key, and 20,400 bytes follow it. Tombstones for 20 keys reduce the log to about 18,000 bytes. */
+    /**
+     * The first segment has one live key, and 20,400 bytes follow it. Tombstones for 20 keys reduce the log to about
+     * 18,000 bytes.
+     */
     private void compactValuesOnSecond(int minLagMs) {
         writeWithoutCompaction(IntStream.of(-1));
         configureTopic(Map.of(
@@ -854,7 +864,7 @@ class RetentionTest {
         cluster.minInsyncReplicas = 1;
         cluster.recoveryMinInsyncReplicas = 1;
         cluster.electLeader(1, List.of(1), 1);
-        cluster.waitUntil(first.getPartition()::isMarkerCommitted);
+        cluster.waitUntil(first.getPartition()::isEpochMarkerCommitted);
         cluster.publishImage(1, 2);
         cluster.scheduler.runForMs(5_000);
 

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A client without idempotence retries batches 1 to 3, which were refused for too few replicas, in another order. */
+/** A client without idempotence retries batches 1 to 3, which were rejected for too few replicas, in another order. */
 class RetryOrderTest {
     private final TestCluster cluster = new TestCluster();
     private final TestBroker leader = cluster.getBroker(1);
@@ -22,7 +22,7 @@ class RetryOrderTest {
     private long connectionId = 1;
 
     @BeforeEach
-    void refuseBatches() {
+    void rejectBatches() {
         leader.clientsReverseRetries = true;
         leader.grantLease(60_000);
         cluster.commitIsr(1);
@@ -38,7 +38,7 @@ class RetryOrderTest {
     }
 
     @Test
-    void orderOutlastsFurtherRefusals() {
+    void orderOutlastsFurtherRejections() {
         cluster.scheduler.runForMs(1_000);
         sendBatches(3, 2, 1, 4);
         for (int attempt = 0; attempt < 10; attempt++) {
@@ -46,17 +46,17 @@ class RetryOrderTest {
             assertThat(sendBatches(4)).containsOnly(PartitionError.NOT_ENOUGH_REPLICAS);
         }
         restoreIsr();
-        assertThat(sendBatches(4)).containsOnly(PartitionError.EARLIER_BATCH_REFUSED);
+        assertThat(sendBatches(4)).containsOnly(PartitionError.EARLIER_BATCH_REJECTED);
         sendBatches(4, 3, 2, 1);
 
         assertThat(leader.readCommitted()).containsExactly(1L, 2L, 3L, 4L);
     }
 
     @Test
-    void retryIsRefusedUntilItsPredecessorsAreStored() {
+    void retryIsRejectedUntilItsPredecessorsAreStored() {
         restoreIsr();
-        assertThat(sendBatches(3)).containsOnly(PartitionError.EARLIER_BATCH_REFUSED);
-        assertThat(sendBatches(2)).containsOnly(PartitionError.EARLIER_BATCH_REFUSED);
+        assertThat(sendBatches(3)).containsOnly(PartitionError.EARLIER_BATCH_REJECTED);
+        assertThat(sendBatches(2)).containsOnly(PartitionError.EARLIER_BATCH_REJECTED);
         LongStream.of(1, 2, 3).forEach(this::sendBatches);
 
         assertThat(leader.readCommitted()).containsExactly(1L, 2L, 3L);
@@ -66,7 +66,7 @@ class RetryOrderTest {
     void retryDoesNotPassAPredecessorWhoseBackoffHasNotEnded() {
         restoreIsr();
         for (int attempt = 0; attempt < 2 * AdmissionRules.REQUIRED_ATTEMPT_COUNT; attempt++) {
-            assertThat(sendBatches(3)).containsOnly(PartitionError.EARLIER_BATCH_REFUSED);
+            assertThat(sendBatches(3)).containsOnly(PartitionError.EARLIER_BATCH_REJECTED);
         }
         sendBatches(3, 2, 1);
 
@@ -76,9 +76,9 @@ class RetryOrderTest {
     @Test
     void retriesPassAnAbandonedBatchInOrder() {
         restoreIsr();
-        cluster.scheduler.runForMs(RefusalHistory.RETRY_TIMEOUT_MS);
+        cluster.scheduler.runForMs(RejectionHistory.RETRY_TIMEOUT_MS);
         for (int attempt = 1; attempt < AdmissionRules.REQUIRED_ATTEMPT_COUNT; attempt++) {
-            assertThat(sendBatches(3)).containsOnly(PartitionError.EARLIER_BATCH_REFUSED);
+            assertThat(sendBatches(3)).containsOnly(PartitionError.EARLIER_BATCH_REJECTED);
         }
 
         assertThat(sendBatches(3, 2, 4)).containsOnly(PartitionError.NONE);
@@ -102,7 +102,7 @@ class RetryOrderTest {
 
     /** The response to batch 1 follows that to batch 2, so batch 2 cannot wait until it is written. */
     @Test
-    void retryDoesNotWaitForAPredecessorThatIsRefusedPermanently() {
+    void retryDoesNotWaitForAPredecessorThatIsRejectedPermanently() {
         restoreIsr();
         leader.writesResponsesInOrder = true;
         AppendResult second = leader.appendBatch(batches.get(2L).copy(), connectionId);
@@ -116,7 +116,7 @@ class RetryOrderTest {
     }
 
     @Test
-    void retryOfAnAppendedBatchIsNoEvidenceOfAbandonment() {
+    void retryOfAnAppendedBatchIsNoConfirmationOfAbandonment() {
         restoreIsr();
         sendBatches(1, 2, 3);
         List.of(2, 3).forEach(brokerId -> cluster.getBroker(brokerId).setDiskStalled(true));

@@ -2,7 +2,7 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.metadata.Substitute;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -59,7 +59,7 @@ class SlicedReplicaChangeTest {
     }
 
     @Test
-    void opensSubstitutesWithoutDelayWhileWritesAreRefused() {
+    void opensSubstitutesWithoutDelayWhileWritesAreRejected() {
         assignSubstitutes(List.of(1));
 
         assertThat(countLogs(4)).isEqualTo(PARTITION_COUNT);

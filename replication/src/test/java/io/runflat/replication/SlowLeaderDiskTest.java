@@ -3,12 +3,14 @@ package io.runflat.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The controller asks a leader with a stalled disk for a handover, while a producer without idempotence is connected. */
+/**
+ * The controller asks a leader with a stalled disk for a handover, while a producer without idempotence is connected.
+ */
 class SlowLeaderDiskTest {
     private static final long CONNECTION_ID = 1;
 

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** One batch takes longer on the link than the silence timeout of the follower (5 s) or of the leader (10 s). */
+/** One batch takes longer on the link than the idle time timeout of the follower (5 s) or of the leader (10 s). */
 class SlowLinkTest {
     private static final int BYTES_PER_SECOND = 20_000;
 

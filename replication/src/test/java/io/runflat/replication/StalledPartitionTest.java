@@ -14,7 +14,7 @@ class StalledPartitionTest {
     private final TestBroker leader = cluster.getBroker(1);
 
     @Test
-    void idempotentBatchIsAppendedAndAnsweredEarlyAndItsRetryAtOnce() {
+    void idempotentBatchIsAppendedAndCompletedEarlyAndItsRetryAtOnce() {
         leader.clientsHaveOtherPartitions = true;
         setDisksStalled(true);
         AppendResult first = leader.append(7, 42, 0, 0);
@@ -81,10 +81,10 @@ class StalledPartitionTest {
         }
     }
 
-    /** Responses leave a connection in request order, so the unanswered batch delays the client's other partitions. */
+    /** Responses leave a connection in request order, so the pending batch delays the client's other partitions. */
     @Test
     @ExpectedToFail(value = "stalled-partition-delays-its-connection", withExceptions = AssertionError.class)
-    void batchWithoutIdempotenceIsAnsweredDuringAStallOfTwoDisks() {
+    void batchWithoutIdempotenceIsCompletedDuringAStallOfTwoDisks() {
         cluster.getBroker(1).clientsHaveOtherPartitions = true;
         cluster.getBroker(2).setDiskStalled(true);
         cluster.getBroker(3).setDiskStalled(true);

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.Impairment;
 import io.runflat.metadata.PartitionInfo;
@@ -225,13 +225,13 @@ class TailJoinTest {
     }
 
     @Test
-    void recoveryAnswerSaysWhetherTheReplicaIsComplete() {
+    void recoveryReplySaysWhetherTheReplicaIsComplete() {
         admitSubstitute();
         cluster.electLeader(PartitionInfo.NO_BROKER, cluster.isr);
         cluster.waitUntil(() -> cluster.positionReports.size() >= 3);
 
         assertThat(cluster.positionReports)
-                .allMatch(report -> report.answers().getFirst().incomplete() == (report.brokerId() == 4));
+                .allMatch(report -> report.replies().getFirst().incomplete() == (report.brokerId() == 4));
     }
 
     @Test

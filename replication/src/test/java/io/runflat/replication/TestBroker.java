@@ -12,7 +12,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.ForwardingFileSystem;
-import io.runflat.controller.client.ControllerChannel;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.Impairment;
@@ -98,7 +98,7 @@ final class TestBroker {
             .withMaxProducerCount(MAX_PRODUCER_COUNT);
 
     private final ControllerChannel controller;
-    private final Map<Long, RefusalHistory> connections = new HashMap<>();
+    private final Map<Long, RejectionHistory> connections = new HashMap<>();
     private final Map<Long, ClientActivity> clients = new HashMap<>();
     private PartitionId partitionId;
     private SimulatedEventLoop walLoop;
@@ -360,7 +360,7 @@ final class TestBroker {
                 return connectionId == NO_CONNECTION
                         ? null
                         : new AppendOrigin(
-                                connections.computeIfAbsent(connectionId, _ -> new RefusalHistory()),
+                                connections.computeIfAbsent(connectionId, _ -> new RejectionHistory()),
                                 getClient(connectionId),
                                 shardLoop.getClock().getMonotonicMs(),
                                 30_000,

@@ -6,12 +6,12 @@ import io.runflat.common.DirectoryId;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
-import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.protocol.AlterPartitionsRequest;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerRequest;
-import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.ReportPositionsRequest;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
@@ -86,7 +86,7 @@ final class TestCluster implements ControllerChannel {
     TestCluster() {
         brokers.forEach(TestBroker::start);
         publishImage();
-        waitUntil(() -> getBroker(1).getPartition().isMarkerCommitted());
+        waitUntil(() -> getBroker(1).getPartition().isEpochMarkerCommitted());
     }
 
     TestBroker getBroker(int id) {
@@ -123,7 +123,7 @@ final class TestCluster implements ControllerChannel {
         for (int index = 0; index < electionCount; index++) {
             electLeader(leader, isr);
             waitUntil(() -> getBroker(leader).getLog().getEndEpoch() == leaderEpoch
-                    && getBroker(leader).getPartition().isMarkerCommitted());
+                    && getBroker(leader).getPartition().isEpochMarkerCommitted());
         }
     }
 

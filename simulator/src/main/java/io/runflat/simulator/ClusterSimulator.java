@@ -1,6 +1,6 @@
 package io.runflat.simulator;
 
-import static io.runflat.simulator.check.Violations.checkPromise;
+import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.simulator.check.ConvergenceChecker;
 import io.runflat.simulator.check.DiskChecker;
@@ -17,7 +17,7 @@ import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
 import io.runflat.simulator.cluster.SimulatedDisk;
 import io.runflat.simulator.cluster.SimulationConfig;
-import io.runflat.simulator.fault.FaultInjector;
+import io.runflat.simulator.fault.SimulatedFaultInjector;
 import io.runflat.simulator.workload.AdminClient;
 import io.runflat.simulator.workload.ConsumerClient;
 import io.runflat.simulator.workload.GroupClient;
@@ -59,7 +59,7 @@ public final class ClusterSimulator {
     private final SimulatedCluster cluster;
     private final HistoryChecker history;
     private final ConvergenceChecker convergence;
-    private final FaultInjector faults;
+    private final SimulatedFaultInjector faults;
     private final List<SimulatedClient> clients = new ArrayList<>();
 
     private ClusterSimulator(SimulationScheduler scheduler, @Nullable Scenario scenario) {
@@ -74,7 +74,7 @@ public final class ClusterSimulator {
                 .toList();
         boolean hasTable = scheduler.createRandom().nextBoolean() || config.scenario() == Scenario.RETENTION_CHANGES;
         AdminClient admin = new AdminClient(cluster, history, topicNames, hasTable);
-        this.faults = new FaultInjector(cluster, admin, convergence);
+        this.faults = new SimulatedFaultInjector(cluster, admin, convergence);
         clients.add(admin);
         topicNames.forEach(this::addTopicClients);
         if (hasTable) {
@@ -156,7 +156,7 @@ public final class ClusterSimulator {
     private void runPhases() {
         cluster.startStoppedMachines();
         if (cluster.getConfig().scenario().hasSingleFaults()) {
-            // A topic that is created before all brokers are up may refuse writes, which reorders retries.
+            // A topic that is created before all brokers are up may reject writes, which reorders retries.
             waitForProgress("start-up", convergence::findMetadataProblems);
         }
         clients.forEach(SimulatedClient::scheduleNextStep);

@@ -5,8 +5,8 @@ import io.netty.buffer.ByteBuf;
 /**
  * What compaction has removed from a range. It is stored with the range and travels with each copy.
  *
- * <p>Invariant of a log: each range is clean up to the purge offset of every later range. Otherwise it could hold a value
- * whose tombstone is gone.
+ * <p>Invariant of a log: each range is clean up to the purge offset of every later range. Otherwise it could hold a
+ * value whose tombstone is gone.
  *
  * @param cleanOffset if the last record of a key is below this offset, the range has no other record of that key
  * @param purgeOffset the range may lack the tombstones below this offset

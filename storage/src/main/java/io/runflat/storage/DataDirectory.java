@@ -42,7 +42,9 @@ public interface DataDirectory {
     /** Runs {@code listener} once, on any thread, when the health has become {@link DirectoryHealth#FAILED}. */
     void addFailureListener(Runnable listener);
 
-    /** Takes the directory offline until a restart, as an I/O error does. Pending futures complete with {@code cause}. */
+    /**
+     * Takes the directory offline until a restart, as an I/O error does. Pending futures complete with {@code cause}.
+     */
     void failDirectory(IOException cause);
 
     /** The memory that cannot be evicted, which {@link StorageConfig.Memory#getPinnedLimitBytes} limits. */
@@ -59,12 +61,14 @@ public interface DataDirectory {
     /** The files in the quarantine that {@link #releaseQuarantinedFiles} has not released. */
     int getQuarantinedFileCount();
 
-    /** Returns whether recovery discarded a WAL frame that looked torn, which corruption of a durable frame also does. */
+    /**
+     * Returns whether recovery discarded a WAL frame that looked torn, which corruption of a durable frame also does.
+     */
     boolean hasDiscardedFrame();
 
     /**
-     * Durably writes {@code data} to a file in the quarantine, which ends with it. {@code fileName} starts with a partition
-     * ID and an underscore. The file is not released before the next start.
+     * Durably writes {@code data} to a file in the quarantine, which ends with it. {@code fileName} starts with a
+     * partition ID and an underscore. The file is not released before the next start.
      */
     CompletableFuture<Void> writeQuarantinedFile(String fileName, long position, ByteBuffer data);
 
@@ -84,8 +88,9 @@ public interface DataDirectory {
     void recordKnownBrokerIds(List<Integer> brokerIds);
 
     /**
-     * Lets the directory delete the files that recovery could not use, unless they may have records of a partition that no
-     * other replica is known to hold. {@code unconfirmedPartitions} runs on an I/O thread, and only if there are such files.
+     * Lets the directory delete the files that recovery could not use, unless they may have records of a partition that
+     * no other replica is known to hold. {@code unconfirmedPartitions} runs on an I/O thread, and only if there are
+     * such files.
      */
     void releaseQuarantinedFiles(Supplier<Set<PartitionId>> unconfirmedPartitions);
 

@@ -8,13 +8,15 @@ import org.jspecify.annotations.Nullable;
  * that end below the log's start offset are dropped, except for the latest ones.
  */
 public interface EpochHistory {
-    /** Returns the highest epoch at or below {@code epoch} and the offset at which it ends, or null if there is none. */
+    /**
+     * Returns the highest epoch at or below {@code epoch} and the offset at which it ends, or null if there is none.
+     */
     @Nullable
     LogPosition findEpochEnd(int epoch);
 
     /** Returns the lowest epoch above {@code epoch} and the offset at which it starts, or null if there is none. */
     @Nullable
-    LogPosition findNextMarker(int epoch);
+    LogPosition findNextEpochMarker(int epoch);
 
     /** Returns the last epoch that starts at or below {@code offset}, or {@link LogPosition#NO_EPOCH}. */
     int findEpochOfOffset(long offset);

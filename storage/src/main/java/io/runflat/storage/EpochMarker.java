@@ -5,7 +5,8 @@ import io.runflat.common.LogPosition;
 /**
  * The start of a leader epoch in a log.
  *
- * @param id chosen by the leader. It distinguishes the leaders to which two metadata histories have assigned the same epoch
+ * @param id chosen by the leader. It distinguishes the leaders to which two metadata histories have assigned the same
+ *     epoch
  */
 public record EpochMarker(int epoch, long offset, long id) {
     /** The ID of a marker that a release before 0.3.0 has written or replicated. It matches every ID. */

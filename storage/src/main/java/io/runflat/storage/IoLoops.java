@@ -4,8 +4,8 @@ import io.runflat.common.EventLoop;
 import java.util.List;
 
 /**
- * The loops that run the blocking file operations of one data directory. The caller stops them after {@link
- * DataDirectory#close} and never interrupts them.
+ * The loops that run the blocking file operations of one data directory. The caller stops them after
+ * {@link DataDirectory#close} and never interrupts them.
  *
  * @param walLoop writes WAL frames; its timers need sub-millisecond resolution
  * @param backgroundLoop runs recovery, segment flushes, checkpoints and deletions

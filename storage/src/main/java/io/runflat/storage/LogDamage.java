@@ -24,8 +24,8 @@ public interface LogDamage {
     boolean markLost(OffsetRange range);
 
     /**
-     * Describes the lost offsets from {@code offset}, for which a read returned {@link ReadStatus#LOST}, to at most {@code
-     * endOffset}. Both are within one leader epoch.
+     * Describes the lost offsets from {@code offset}, for which a read returned {@link ReadStatus#LOST}, to at most
+     * {@code endOffset}. Both are within one leader epoch.
      */
     LostRange describeLostRange(long offset, long endOffset);
 }

@@ -25,15 +25,18 @@ public record LogOutline(long startOffset, long firstBatchOffset, long contiguou
                 firstBatchOffset,
                 startOffset);
         return new LogOutline(
-                startOffset, firstBatchOffset, contiguousEndOffset, MarkerCodec.readMarkersWithIds(input));
+                startOffset, firstBatchOffset, contiguousEndOffset, EpochMarkerCodec.readEpochMarkersWithIds(input));
     }
 
     public ByteBuf writeTo(ByteBuf output) {
         output.writeLong(startOffset).writeLong(firstBatchOffset).writeLong(contiguousEndOffset);
-        return MarkerCodec.writeMarkersWithIds(output, markers);
+        return EpochMarkerCodec.writeEpochMarkersWithIds(output, markers);
     }
 
-    /** Returns the end of the last epoch below {@code epoch}, or {@link LogPosition#EMPTY} if there is none or it has not ended. */
+    /**
+     * Returns the end of the last epoch below {@code epoch}, or {@link LogPosition#EMPTY} if there is none or it has
+     * not ended.
+     */
     public LogPosition findEndBefore(int epoch) {
         for (int index = 1; index < markers.size(); index++) {
             int previousEpoch = markers.get(index - 1).epoch();

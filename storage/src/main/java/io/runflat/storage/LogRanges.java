@@ -35,15 +35,18 @@ public interface LogRanges {
     /** In offset order. The newest data may be only in memory and in the WAL, and is then not listed. */
     List<HeldRange> listHeldRanges();
 
-    /** Returns a lower bound, by the monotonic clock, of the time since the offsets below {@code endOffset} were committed. */
+    /**
+     * Returns a lower bound, by the monotonic clock, of the time since the offsets below {@code endOffset} were
+     * committed.
+     */
     long getMinAgeMs(long endOffset);
 
     /** Returns the start of the held, absent or unflushed range that contains {@code offset}: a batch boundary. */
     long findRangeStart(long offset);
 
     /**
-     * Reads about 1 MiB, from the batch that contains {@code offset} to at most {@code endOffset}, as background I/O that
-     * bypasses the caches. {@code callback} never runs inline.
+     * Reads about 1 MiB, from the batch that contains {@code offset} to at most {@code endOffset}, as background I/O
+     * that bypasses the caches. {@code callback} never runs inline.
      */
     void readRange(
             long offset, long endOffset, RangeEncoding encoding, WorkClass workClass, Consumer<RangeData> callback);
@@ -51,28 +54,41 @@ public interface LogRanges {
     /** Both offsets are batch boundaries. The writer accepts no data above the present committed offset. */
     RangeWriter createWriter(long startOffset, long endOffset, WorkClass workClass);
 
-    /** Returns the length of the prefix of {@code data} that a writer of {@code range} would accept. May modify {@code data}. */
+    /**
+     * Returns the length of the prefix of {@code data} that a writer of {@code range} would accept. May modify
+     * {@code data}.
+     */
     int measureValidPrefix(ByteBuf data, OffsetRange range);
 
     /**
-     * Returns {@code segment.bytes}, or for a compacted log at most a quarter of the directory's reserve: a full directory
-     * frees a segment only once the replacement fits into half of the reserve.
+     * Returns {@code segment.bytes}, or for a compacted log at most a quarter of the directory's reserve: a full
+     * directory frees a segment only once the replacement fits into half of the reserve.
      */
     long getMaxSegmentBytes();
 
-    /** Returns an upper bound of the size of the held {@code range}, or 0 if replacing its suffix would free no space. */
+    /**
+     * Returns an upper bound of the size of the held {@code range}, or 0 if replacing its suffix would free no space.
+     */
     long getTruncatableBytes(OffsetRange range);
 
     /** Tells the expiry listener that compaction would leave {@code retention.bytes} after {@code endOffset}. */
     void reportExpiry(long endOffset);
 
-    /** Saves size retention a read of the held {@code range}, which has {@code sizeBytes} without gap batches if its state is {@code compaction}. */
+    /**
+     * Saves size retention a read of the held {@code range}, which has {@code sizeBytes} without gap batches if its
+     * state is {@code compaction}.
+     */
     void recordCompactedSize(OffsetRange range, CompactionState compaction, long sizeBytes);
 
-    /** Size retention counts a compacted range only if it is clean up to {@code offset}. Lasts until the log is closed. */
+    /**
+     * Size retention counts a compacted range only if it is clean up to {@code offset}. Lasts until the log is closed.
+     */
     void setRequiredCleanOffset(long offset);
 
-    /** Makes the retention checks flush the committed batches below {@code endOffset}, whatever their size and age. Returns whether any is unflushed. */
+    /**
+     * Makes the retention checks flush the committed batches below {@code endOffset}, whatever their size and age.
+     * Returns whether any is unflushed.
+     */
     boolean requestFlush(long endOffset);
 
     /** Returns false while writes to the directory fail with ENOSPC. */
@@ -82,8 +98,8 @@ public interface LogRanges {
     long getCompactedEndOffset();
 
     /**
-     * Returns whether the log would keep the invariant of {@link CompactionState} with such a copy of {@code range}. A commit
-     * checks this again.
+     * Returns whether the log would keep the invariant of {@link CompactionState} with such a copy of {@code range}. A
+     * commit checks this again.
      */
     boolean admitRange(OffsetRange range, CompactionState compaction);
 
@@ -106,8 +122,8 @@ public interface LogRanges {
     void setPeerPurgeOffset(long offset);
 
     /**
-     * Returns the first committed range from {@code offset} that may hold values whose tombstones a peer has removed. It must be
-     * replaced before it is served.
+     * Returns the first committed range from {@code offset} that may hold values whose tombstones a peer has removed.
+     * It must be replaced before it is served.
      */
     @Nullable
     OffsetRange findStaleRange(long offset);

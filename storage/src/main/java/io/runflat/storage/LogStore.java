@@ -24,31 +24,44 @@ public interface LogStore {
     /** Enables retention by time. Thread-safe. */
     void setClusterClock(ClusterClock clock);
 
-    /** Returns whether {@code sizeBytes} may be appended now: memory is available and the disk is not full or failed. */
+    /**
+     * Returns whether {@code sizeBytes} may be appended now: memory is available and the disk is not full or failed.
+     */
     boolean hasCapacity(int sizeBytes);
 
     /**
-     * Like {@link #hasCapacity}, for a batch with which a follower lets a commit proceed. Uncommitted data can fill
-     * the memory of brokers that wait for each other, so this may exceed the limit while nothing waits for the WAL.
+     * Like {@link #hasCapacity}, for a batch with which a follower lets a commit proceed. Uncommitted data can fill the
+     * memory of brokers that wait for each other, so this may exceed the limit while nothing waits for the WAL.
      */
     boolean hasReserveCapacity(int sizeBytes);
 
-    /** Like {@link #hasReserveCapacity}, for a leader that stays on a degraded disk, where no follower uses the reserve. */
+    /**
+     * Like {@link #hasReserveCapacity}, for a leader that stays on a degraded disk, where no follower uses the reserve.
+     */
     boolean hasLeaderReserveCapacity(int sizeBytes);
 
-    /** Records an append that only {@link #hasLeaderReserveCapacity} allows, so that it does not reduce {@link #hasCapacity}. */
+    /**
+     * Records an append that only {@link #hasLeaderReserveCapacity} allows, so that it does not reduce
+     * {@link #hasCapacity}.
+     */
     void chargeLeaderReserve();
 
-    /** Like {@link #hasCapacity}, but also on a full disk, whose reserve and pre-written WAL take a bounded amount of data. */
+    /**
+     * Like {@link #hasCapacity}, but also on a full disk, whose reserve and pre-written WAL take a bounded amount of
+     * data.
+     */
     boolean hasMemoryCapacity(int sizeBytes);
 
-    /** Like {@link #hasCapacity}, but refuses catch-up data before its backlog makes the directory degraded. */
+    /** Like {@link #hasCapacity}, but rejects catch-up data before its backlog makes the directory degraded. */
     boolean hasCatchUpCapacity(int sizeBytes);
 
     /** Returns whether a leader of the topic may accept the first batch of a producer that its log does not know. */
     boolean hasProducerCapacity(TopicId topicId);
 
-    /** Runs {@code onGranted} on the shard's loop, never inline, when the directory's background budget covers the bytes. */
+    /**
+     * Runs {@code onGranted} on the shard's loop, never inline, when the directory's background budget covers the
+     * bytes.
+     */
     void requestBudget(WorkClass workClass, long sizeBytes, Runnable onGranted);
 
     /** {@code delayNanos} is how long followers take to acknowledge live data. Background work yields when it rises. */

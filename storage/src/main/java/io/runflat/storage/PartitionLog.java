@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 public interface PartitionLog {
     interface Listener {
-        /** The durable position or the {@link LogRanges#getContiguousDurableOffset contiguous durable offset} advanced. */
+        /**
+         * The durable position or the {@link LogRanges#getContiguousDurableOffset contiguous durable offset} advanced.
+         */
         void onDurableAdvanced();
 
         /** A read that returned {@link ReadStatus#PENDING} may now have another result, or a range was replaced. */
@@ -40,8 +42,8 @@ public interface PartitionLog {
     void setListener(Listener listener);
 
     /**
-     * At each retention check, {@code listener} receives the end of the offsets that exceed the limits of {@link #setConfig},
-     * if there are any. The log deletes nothing without {@link #advanceStartOffset}.
+     * At each retention check, {@code listener} receives the end of the offsets that exceed the limits of
+     * {@link #setConfig}, if there are any. The log deletes nothing without {@link #advanceStartOffset}.
      */
     void setExpiryListener(LongConsumer listener);
 
@@ -72,53 +74,55 @@ public interface PartitionLog {
     }
 
     /**
-     * Returns whether {@code sizeBytes} more would exceed this log's share of memory for uncommitted data. A leader checks
-     * this besides {@link LogStore#hasCapacity}, so that a partition that cannot commit leaves memory for the others, and checkpoints
-     * copy little.
+     * Returns whether {@code sizeBytes} more would exceed this log's share of memory for uncommitted data. A leader
+     * checks this besides {@link LogStore#hasCapacity}, so that a partition that cannot commit leaves memory for the
+     * others, and checkpoints copy little.
      */
     boolean exceedsUncommittedLimit(int sizeBytes);
 
     /** Starts {@code epoch}, which is above {@link #getEndEpoch}. Needs no capacity. */
-    void appendMarker(int epoch, long markerId);
+    void appendEpochMarker(int epoch, long markerId);
 
-    default void appendMarker(int epoch) {
-        appendMarker(epoch, EpochMarker.UNKNOWN_ID);
+    default void appendEpochMarker(int epoch) {
+        appendEpochMarker(epoch, EpochMarker.UNKNOWN_ID);
     }
 
     /** Returns {@link EpochMarker#UNKNOWN_ID} if {@code epoch} has no marker. */
-    long findMarkerId(int epoch);
+    long findEpochMarkerId(int epoch);
 
     /** Returns the markers of the epochs that overlap {@code range}. */
-    List<EpochMarker> listMarkers(OffsetRange range);
+    List<EpochMarker> listEpochMarkers(OffsetRange range);
 
     /**
-     * Finds the first epoch of {@code peerMarkers} that another leader has started in this log. Returns whichever of its two
-     * markers has the lower offset, from which on the logs differ, or null.
+     * Finds the first epoch of {@code peerMarkers} that another leader has started in this log. Returns whichever of
+     * its two markers has the lower offset, from which on the logs differ, or null.
      */
     @Nullable
-    EpochMarker findConflictingMarker(List<EpochMarker> peerMarkers);
+    EpochMarker findConflictingEpochMarker(List<EpochMarker> peerMarkers);
 
     /**
      * Copies one valid batch whose base offset is {@link #getEndOffset} and whose leader epoch is {@link #getEndEpoch}.
-     * The caller has checked {@link LogStore#hasCapacity}. A placeholder from a leader with protocol version 1 has the effect
-     * of {@link #appendLostRange}.
+     * The caller has checked {@link LogStore#hasCapacity}. A placeholder from a leader with protocol version 1 has the
+     * effect of {@link #appendLostRange}.
      */
     void appendBatch(ByteBuf source, int index, int length);
 
     /**
      * Removes the batches at or above {@code position.offset()} and the markers above {@code position.epoch()}. The
-     * position is in this log and not below the committed offset. Lowers the durable position at once; writes that
-     * are in flight cannot raise it above the retained prefix.
+     * position is in this log and not below the committed offset. Lowers the durable position at once; writes that are
+     * in flight cannot raise it above the retained prefix.
      */
     void truncateTo(LogPosition position);
 
     /**
-     * Like {@link #truncateTo}, but also removes committed records and lowers the committed offset. {@code position} is above
-     * the start offset. Producers are forgotten if all their remembered batches are removed.
+     * Like {@link #truncateTo}, but also removes committed records and lowers the committed offset. {@code position} is
+     * above the start offset. Producers are forgotten if all their remembered batches are removed.
      */
     void rollBackTo(LogPosition position);
 
-    /** Changes whenever committed records are discarded, so that their offsets may be reused, or the start offset falls. */
+    /**
+     * Changes whenever committed records are discarded, so that their offsets may be reused, or the start offset falls.
+     */
     int getGeneration();
 
     /** Declares that data below {@code offset}, a batch boundary, is never truncated. A lower value is ignored. */
@@ -131,10 +135,11 @@ public interface PartitionLog {
     void advanceStartOffset(long offset, Runnable onDurable);
 
     /**
-     * Adopts the lower start offset of {@code source}, whose log continues this one, and its earlier epochs. The offsets below
-     * {@code retainedOffset} become absent.
+     * Adopts the lower start offset of {@code source}, whose log continues this one, and its earlier epochs. The
+     * offsets below {@code retainedOffset} become absent.
      *
-     * @param retainedOffset a boundary of the batch, or the start of the unreadable range, that contains the current start offset
+     * @param retainedOffset a boundary of the batch, or the start of the unreadable range, that contains the current
+     *     start offset
      */
     void lowerStartOffset(LogOutline source, long retainedOffset);
 
@@ -147,8 +152,8 @@ public interface PartitionLog {
     LogSnapshot createCommittedSnapshot();
 
     /**
-     * Decodes and journals the next piece of a peer's snapshot, without a visible effect. After the last piece it returns the
-     * snapshot, which this log can then install in constant time unless it is appended to first.
+     * Decodes and journals the next piece of a peer's snapshot, without a visible effect. After the last piece it
+     * returns the snapshot, which this log can then install in constant time unless it is appended to first.
      *
      * @throws io.runflat.common.MalformedDataException if the piece is invalid or follows no first piece
      */
@@ -156,8 +161,8 @@ public interface PartitionLog {
     LogSnapshot receiveSnapshotPiece(SnapshotPiece piece);
 
     /**
-     * Atomically discards all data and continues from {@code snapshot.start()}. The durable position is {@link
-     * LogPosition#EMPTY} until the reset is durable.
+     * Atomically discards all data and continues from {@code snapshot.start()}. The durable position is
+     * {@link LogPosition#EMPTY} until the reset is durable.
      *
      * @throws io.runflat.common.MalformedDataException if the snapshot is invalid; the log is then unchanged
      */
@@ -165,17 +170,20 @@ public interface PartitionLog {
 
     /**
      * Continues from {@code snapshot.start()} and keeps all data, which becomes committed. The offsets in between are
-     * absent. This log must be a prefix of the snapshot's source. The durable position advances once the skip is durable.
+     * absent. This log must be a prefix of the snapshot's source. The durable position advances once the skip is
+     * durable.
      *
      * @param absentBytes the estimated size of the skipped batches
-     * @param startOffset the source's start offset, which this log adopts in the same WAL entry unless its own is higher
+     * @param startOffset the source's start offset, which this log adopts in the same WAL entry unless its own is
+     *     higher
      * @throws io.runflat.common.MalformedDataException if the snapshot is invalid, does not start after the end of this
      *     log, or contradicts its last epoch; the log is then unchanged
      */
     void skipTo(LogSnapshot snapshot, long absentBytes, long startOffset);
 
     /**
-     * Continues after {@code lost}, which starts at {@link #getEndOffset}, and commits up to its end. Needs no capacity.
+     * Continues after {@code lost}, which starts at {@link #getEndOffset}, and commits up to its end. Needs no
+     * capacity.
      *
      * @throws io.runflat.common.MalformedDataException if {@code lost} is invalid; the log is then unchanged
      */
@@ -190,10 +198,16 @@ public interface PartitionLog {
      */
     ReadStatus read(long offset, long endOffset, int maxBytes, boolean allowOversizedBatch, BatchSink sink);
 
-    /** Finds the first committed batch that ends above {@code fromOffset} and has a maximum timestamp of at least {@code timestampMs}. */
+    /**
+     * Finds the first committed batch that ends above {@code fromOffset} and has a maximum timestamp of at least
+     * {@code timestampMs}.
+     */
     void findBatchByTimestamp(long timestampMs, long fromOffset, Consumer<BatchLookup> callback);
 
-    /** Finds the first batch with the highest maximum timestamp among the committed ones that end above {@code fromOffset}. */
+    /**
+     * Finds the first batch with the highest maximum timestamp among the committed ones that end above
+     * {@code fromOffset}.
+     */
     void findBatchWithMaxTimestamp(long fromOffset, Consumer<BatchLookup> callback);
 
     LogDamage getDamage();

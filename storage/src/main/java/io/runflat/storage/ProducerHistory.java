@@ -23,22 +23,26 @@ public interface ProducerHistory {
     long OVERLAPPING_SEQUENCE = -6;
 
     /**
-     * Returns the base offset of the remembered batch with the same sequences, whatever its content, or a constant. An unknown
-     * producer or a higher producer epoch is next in sequence only at sequence 0. Sequences wrap to 0 after {@link
-     * Integer#MAX_VALUE}. Changes no state.
+     * Returns the base offset of the remembered batch with the same sequences, whatever its content, or a constant. An
+     * unknown producer or a higher producer epoch is next in sequence only at sequence 0. Sequences wrap to 0 after
+     * {@link Integer#MAX_VALUE}. Changes no state.
      */
     long classifyBatch(long producerId, short producerEpoch, int baseSequence, int recordCount);
 
     /**
-     * Returns the batch with the same sequences and the same checksum of the bytes after its header, or null. It is one of the
-     * producer's last five, or was so at a recent election. The latter takes time in proportion to the producer count.
+     * Returns the batch with the same sequences and the same checksum of the bytes after its header, or null. It is one
+     * of the producer's last five, or was so at a recent election. The latter takes time in proportion to the producer
+     * count.
      */
     @Nullable
     RememberedBatch findBatch(ByteBuf source, int index);
 
     boolean containsProducer(long producerId);
 
-    /** Returns an offset below which this producer may have batches although it has expired; 0 if it cannot have expired. */
+    /**
+     * Returns an offset below which this producer may have batches although it has expired; 0 if it cannot have
+     * expired.
+     */
     long findExpiredEndOffset(long producerId);
 
     /** Classifies the batch at {@code index}. One without a producer ID is always next in sequence. */

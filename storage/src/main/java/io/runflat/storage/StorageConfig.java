@@ -74,7 +74,10 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
             return getCheckpointIntervalBytes() / 2;
         }
 
-        /** The uncompressed data after which a checkpoint starts however well it compressed, which bounds a restart's replay. */
+        /**
+         * The uncompressed data after which a checkpoint starts however well it compressed, which bounds a restart's
+         * replay.
+         */
         public long getMaxReplayBytes() {
             return 3 * getCheckpointIntervalBytes();
         }
@@ -88,8 +91,10 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
      * @param ioBytes the largest single read or write, and the largest read-ahead
      * @param flushRunBytes a log with this much committed data in memory is flushed
      * @param relogLimitBytes a checkpoint copies less committed data than this instead of syncing a segment for it
-     * @param maxFileSyncCount a checkpoint with more segments to sync syncs the whole volume once, where that is supported
-     * @param indexIntervalBytes the distance between index entries in new segments, and the size of the batches in a compressed block
+     * @param maxFileSyncCount a checkpoint with more segments to sync syncs the whole volume once, where that is
+     *     supported
+     * @param indexIntervalBytes the distance between index entries in new segments, and the size of the batches in a
+     *     compressed block
      * @param reservedDiskBytes the free space below which the directory is full
      */
     public record Segments(
@@ -151,8 +156,10 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
 
     /**
      * @param bytesPerSecond the read rate of the scrub; 0 disables it
-     * @param intervalMs the shortest time between the starts of two passes; a healthy directory also checkpoints this often
-     * @param scalesWithRetention whether the rate exceeds {@code bytesPerSecond} if a pass would otherwise outlast the retention
+     * @param intervalMs the shortest time between the starts of two passes; a healthy directory also checkpoints this
+     *     often
+     * @param scalesWithRetention whether the rate exceeds {@code bytesPerSecond} if a pass would otherwise outlast the
+     *     retention
      */
     public record Scrub(long bytesPerSecond, long intervalMs, boolean scalesWithRetention) {
         public static final Scrub DEFAULT = new Scrub(32L * MIB, TimeUnit.MINUTES.toMillis(10), true);

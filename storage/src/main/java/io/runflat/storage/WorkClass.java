@@ -1,8 +1,10 @@
 package io.runflat.storage;
 
-/** The kinds of background work on a data directory. Those that wait share its budget in proportion to their weights. */
+/**
+ * The kinds of background work on a data directory. Those that wait share its budget in proportion to their weights.
+ */
 public enum WorkClass {
-    /** Catch-up of a replica without which its partition refuses writes. It never waits, and the others yield to it. */
+    /** Catch-up of a replica without which its partition rejects writes. It never waits, and the others yield to it. */
     NEEDED_CATCH_UP(1),
     /** Appends of a replica that is behind its leader. */
     CATCH_UP(16),
@@ -12,8 +14,8 @@ public enum WorkClass {
     BACKFILL(4),
     COMPACTION(2),
     /**
-     * Compaction without which a log outgrows {@code retention.bytes}. Like a flush, it is not limited or charged. It may
-     * write to half of a full directory's reserve.
+     * Compaction without which a log outgrows {@code retention.bytes}. Like a flush, it is not limited or charged. It
+     * may write to half of a full directory's reserve.
      */
     NEEDED_COMPACTION(1),
     SCRUB(1);

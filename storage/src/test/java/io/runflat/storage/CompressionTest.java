@@ -14,7 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A log with 1,000 compressible batches in two epochs, all in one segment and none in memory. Timestamps equal offsets. */
+/**
+ * A log with 1,000 compressible batches in two epochs, all in one segment and none in memory. Timestamps equal offsets.
+ */
 final class CompressionTest {
     private static final int BATCH_COUNT = 1_000;
     private static final int BATCH_SIZE = 200 | TestBatch.COMPRESSIBLE_REMAINDER;
@@ -35,7 +37,7 @@ final class CompressionTest {
         PartitionLog log = storage.startDirectory().createLog(0);
         for (int index = 0; index < BATCH_COUNT; index++) {
             if (index == BATCH_COUNT / 2) {
-                log.appendMarker(2);
+                log.appendEpochMarker(2);
             }
             batches.add(TestBatch.createNext(log, BATCH_SIZE, index));
             batches.getLast().appendTo(log);

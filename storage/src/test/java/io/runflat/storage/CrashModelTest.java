@@ -15,8 +15,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Random operations against a model, with stalls, full disks, and crashes in the middle of random file operations. {@code
- * -Dstorage.firstSeed} and {@code -Dstorage.seedCount} select other seeds.
+ * Random operations against a model, with stalls, full disks, and crashes in the middle of random file operations.
+ * {@code -Dstorage.firstSeed} and {@code -Dstorage.seedCount} select other seeds.
  */
 final class CrashModelTest {
     private static final long FIRST_SEED = Long.getLong("storage.firstSeed", 0);
@@ -110,7 +110,10 @@ final class CrashModelTest {
             return storage.scheduler.getFingerprint();
         }
 
-        /** Most file operations belong to segments, so {@code crashesInLargeCommit} aims the crash at a write of several blocks to the WAL. */
+        /**
+         * Most file operations belong to segments, so {@code crashesInLargeCommit} aims the crash at a write of several
+         * blocks to the WAL.
+         */
         private void applyOperations(boolean crashesInLargeCommit) {
             for (int step = 0; step < 400 && storage.process.isRunning(); step++) {
                 // The minimum of two draws makes the low indexes hot.

@@ -21,8 +21,8 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>The selector chooses a file, and its highest bit corrects that file's checksums afterwards. The payload is a block
  * (uint8), a position in it (uint16), and the bytes to write there; without bytes, the file is cut at that position.
- * Damage must never change what is read. A wrong file with correct checksums may also be refused, but must not crash the
- * process or exhaust its memory.
+ * Damage must never change what is read. A wrong file with correct checksums may also be rejected, but must not crash
+ * the process or exhaust its memory.
  */
 abstract class DirectoryFuzzTarget extends FuzzTest {
     private static final int CORRECT_CHECKSUMS = 0x80;

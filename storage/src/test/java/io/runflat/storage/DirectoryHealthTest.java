@@ -10,7 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.LogPosition;
-import io.runflat.testkit.file.DiskFaults.Operation;
+import io.runflat.testkit.file.SimulatedDiskFaults.Operation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ final class DirectoryHealthTest {
     }
 
     @Test
-    void longStallDegradesAndRelapsesLengthenTheHealthyPeriodUpToItsLimit() {
+    void longStallDegradesAndFlappingLengthensTheHealthyPeriodUpToItsLimit() {
         for (long healthyPeriodMs : new long[] {3_000, 6_000, 9_000, 9_000}) {
             storage.walLoop.setStalled(true);
             storage.appendBatch(log, 100);
@@ -162,7 +162,7 @@ final class DirectoryHealthTest {
     }
 
     @Test
-    void fullDiskRefusesAppendsServesReadsAndClearsByItself() {
+    void fullDiskRejectsAppendsServesReadsAndClearsByItself() {
         List<TestBatch> batches = new ArrayList<>(storage.appendCommittedBatches(log, 400, 500));
         storage.fileSystem.setFull(true);
         batches.add(storage.appendBatch(log, 9_000));
@@ -222,7 +222,7 @@ final class DirectoryHealthTest {
                 .as("attempts of the failed operation")
                 .isEqualTo(1);
         long durableOffset = log.getDurableOffset();
-        log.appendMarker(2);
+        log.appendEpochMarker(2);
         log.truncateTo(new LogPosition(1, log.getEndOffset()));
         storage.assertLogEndsWith(log, batches.subList(batches.size() - 1, batches.size()));
         storage.closeDirectory();

@@ -17,8 +17,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * A closed data directory, and the means to give an edited file
- * correct checksums. The layouts are repeated here on purpose, so that a change of the format fails a test.
+ * A closed data directory, and the means to give an edited file correct checksums. The layouts are repeated here on
+ * purpose, so that a change of the format fails a test.
  */
 final class DirectoryImage {
     private static final int FRAME_HEADER_SIZE = 48;
@@ -71,7 +71,9 @@ final class DirectoryImage {
         return new DirectoryImage(storage, batches);
     }
 
-    /** Partition 0 has batches in a copy file, in a repair file, in old shared files and in those that recovery replays. */
+    /**
+     * Partition 0 has batches in a copy file, in a repair file, in old shared files and in those that recovery replays.
+     */
     static DirectoryImage createWithSharedFiles() throws IOException {
         SimulatedStorage storage = new SimulatedStorage(1);
         storage.config = storage.config.withSharing(new StorageConfig.Sharing(1_024, 0.2, 2, 128 * 1024));
@@ -98,7 +100,7 @@ final class DirectoryImage {
 
     private static void writeEveryEntryType(SimulatedStorage storage, PartitionLog log) {
         log.truncateTo(new LogPosition(1, 2));
-        log.appendMarker(2);
+        log.appendEpochMarker(2);
         storage.appendCommittedBatches(log, 1, 20_000);
         log.advanceStartOffset(2, () -> {});
         PartitionLog follower = storage.createLog(2);

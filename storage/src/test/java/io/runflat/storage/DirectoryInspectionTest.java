@@ -105,7 +105,7 @@ final class DirectoryInspectionTest {
     }
 
     @Test
-    void reportsADamagedCheckpointAndRefusesOtherDirectories() throws IOException {
+    void reportsADamagedCheckpointAndRejectsOtherDirectories() throws IOException {
         writeLog();
         storage.fileSystem.corruptByte(storage.listFiles("checkpoint").getFirst(), 40);
 

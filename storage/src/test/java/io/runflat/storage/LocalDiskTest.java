@@ -94,7 +94,7 @@ final class LocalDiskTest {
         PartitionLog log = directory.getLogStore(0).findLog(id);
         if (log == null) {
             log = directory.getLogStore(0).createLog(id);
-            log.appendMarker(1);
+            log.appendEpochMarker(1);
         }
         TestBatch batch = TestBatch.createNext(log, sizeBytes, partitionIndex);
         batch.appendTo(log);

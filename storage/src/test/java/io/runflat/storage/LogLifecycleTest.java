@@ -23,7 +23,7 @@ final class LogLifecycleTest {
         storage.walLoop.setStalled(true);
 
         log.truncateTo(new LogPosition(1, 2));
-        log.appendMarker(2);
+        log.appendEpochMarker(2);
         storage.appendBatch(log, 100);
         storage.scheduler.runForMs(100);
 
@@ -94,7 +94,7 @@ final class LogLifecycleTest {
                 new TestBatch(1, 10, 5, 100, 0, 8, 10),
                 new TestBatch(1, 15, 5, 100, 0, 8, 15));
         batches.forEach(batch -> batch.appendTo(log));
-        log.appendMarker(2);
+        log.appendEpochMarker(2);
         log.advanceCommittedOffset(15);
         log.advanceStartOffset(7, () -> {});
         PartitionLog follower = storage.createLog(1);

@@ -29,7 +29,7 @@ final class LogRangesTest {
     void writeLogs() {
         source.setConfig(new LogConfig(LogConfig.UNLIMITED, LogConfig.UNLIMITED, 20_000, Long.MAX_VALUE));
         batches.addAll(storage.appendCommittedBatches(source, 100, BATCH_SIZE));
-        source.appendMarker(2);
+        source.appendEpochMarker(2);
         batches.addAll(storage.appendCommittedBatches(source, 200, BATCH_SIZE));
         batches.subList(0, 10).forEach(batch -> batch.appendTo(target));
         storage.waitUntilDurable(target);
@@ -65,7 +65,7 @@ final class LogRangesTest {
     @Test
     void skipAdoptsTheDeletionOfEpochsThatTheSourceHasDropped() {
         for (int index = 0; index < EpochTable.RETAINED_DELETED_EPOCH_COUNT; index++) {
-            source.appendMarker(source.getEndEpoch() + 1);
+            source.appendEpochMarker(source.getEndEpoch() + 1);
         }
         storage.appendCommittedBatches(source, 10, BATCH_SIZE);
         source.advanceStartOffset(source.getCommittedOffset(), () -> {});

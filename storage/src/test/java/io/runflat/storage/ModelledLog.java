@@ -45,7 +45,7 @@ final class ModelledLog {
         log.setConfig(new LogConfig(LogConfig.UNLIMITED, retentionBytes, 12_000, Long.MAX_VALUE));
         int choice = random.nextInt(1_000);
         if (log.getEndEpoch() == LogPosition.NO_EPOCH || choice < 20) {
-            appendMarker(log);
+            appendEpochMarker(log);
         } else if (choice < 660) {
             appendBatch(log);
         } else if (choice < 880) {
@@ -112,7 +112,7 @@ final class ModelledLog {
             assertThat(SimulatedStorage.getDurablePosition(log)).isEqualTo(end);
             checkContent(log);
             // As after an election: a position that the crash removed must not return with other content.
-            appendMarker(log);
+            appendEpochMarker(log);
         }
     }
 
@@ -177,9 +177,9 @@ final class ModelledLog {
         }
     }
 
-    private void appendMarker(PartitionLog log) {
+    private void appendEpochMarker(PartitionLog log) {
         int epoch = epochSource.getAsInt();
-        log.appendMarker(epoch);
+        log.appendEpochMarker(epoch);
         states.add(states.getLast().withMarker(epoch));
     }
 
@@ -207,7 +207,7 @@ final class ModelledLog {
         log.truncateTo(position);
         states.add(states.getLast().truncateTo(position));
         checkProducers(log);
-        appendMarker(log);
+        appendEpochMarker(log);
     }
 
     private void advanceStartOffset(PartitionLog log) {

@@ -235,7 +235,7 @@ final class RecoveryTest {
     }
 
     @Test
-    void unknownFormatVersionIsRefused() throws IOException {
+    void unknownFormatVersionIsRejected() throws IOException {
         storage.losePower();
         ByteBuffer content = ByteBuffer.wrap(readFile(IDENTITY)).putInt(Integer.BYTES, FormatVersion.CURRENT + 1);
         int checksumIndex = content.capacity() - Integer.BYTES;
@@ -247,7 +247,7 @@ final class RecoveryTest {
     }
 
     @Test
-    void lockedDirectoryIsRefused() {
+    void lockedDirectoryIsRejected() {
         assertThatThrownBy(storage::openDirectory).hasMessageContaining("locked by another process");
     }
 

@@ -21,9 +21,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * Opens a directory that format version 1 has repaired in place, with {@link StorageConfig#createTiny}. Timestamps equal
- * offsets. Log 0 has references to repair files, and log 1 a filler below its start offset. Log 2 has placeholders at
- * offsets 10, 50 and 61: in a segment, in the checkpoint and in the WAL. Each names a producer whose ID is that offset.
+ * Opens a directory that format version 1 has repaired in place, with {@link StorageConfig#createTiny}. Timestamps
+ * equal offsets. Log 0 has references to repair files, and log 1 a filler below its start offset. Log 2 has
+ * placeholders at offsets 10, 50 and 61: in a segment, in the checkpoint and in the WAL. Each names a producer whose ID
+ * is that offset.
  */
 final class RepairedVersion1Test {
     private static final long FIRST_OFFSET_OF_SECOND_BLOCK = 30;

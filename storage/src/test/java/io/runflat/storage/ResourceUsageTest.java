@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.runflat.testkit.file.DiskFaults.Operation;
+import io.runflat.testkit.file.SimulatedDiskFaults.Operation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -22,8 +22,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Measures what a data directory with many sparse segments costs; see {@code tools/retention-benchmark}. The scrub is off,
- * since it would report the holes.
+ * Measures what a data directory with many sparse segments costs; see {@code tools/retention-benchmark}. The scrub is
+ * off, since it would report the holes.
  *
  * <p>Arguments: {@code create} or {@code measure}, the directory, and the number of segments per replica.
  */

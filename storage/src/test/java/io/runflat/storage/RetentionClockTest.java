@@ -202,7 +202,9 @@ final class RetentionClockTest {
         assertExpiresAfterRestart(RETENTION_MS * 3 / 4);
     }
 
-    /** The controllers have seen both steps. The broker has restarted between them, so it stamps with the wrong time. */
+    /**
+     * The controllers have seen both steps. The broker has restarted between them, so it stamps with the wrong time.
+     */
     @ParameterizedTest
     @ValueSource(longs = {0, YEAR_MS})
     void reversalOfABackwardStepDuringDowntimeDeletesNothingEarly(long finalErrorMs) {

@@ -210,7 +210,7 @@ final class RetentionSizeTest {
         storage.scheduler.runForMs(120_000);
 
         IntStream.range(0, 20).forEach(_ -> storage.appendBatch(log, BATCH_SIZE));
-        log.appendMarker(log.getEndEpoch() + 1);
+        log.appendEpochMarker(log.getEndEpoch() + 1);
         storage.appendCommittedBatches(log, 1, BATCH_SIZE);
         storage.scheduler.runForMs(FLUSH_WAIT_MS);
 

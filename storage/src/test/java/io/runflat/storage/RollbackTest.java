@@ -11,7 +11,10 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Removes and restores committed records at random positions: in memory, in a running flush, in a compressed block or in a hole. */
+/**
+ * Removes and restores committed records at random positions: in memory, in a running flush, in a compressed block or
+ * in a hole.
+ */
 final class RollbackTest {
     private SimulatedStorage storage;
     private RandomGenerator random;
@@ -39,7 +42,7 @@ final class RollbackTest {
 
             assertThat(log.getEndPosition()).isEqualTo(position);
             assertThat(log.getCommittedOffset()).isEqualTo(position.offset());
-            log.appendMarker(++lastEpoch);
+            log.appendEpochMarker(++lastEpoch);
             model = model.withMarker(lastEpoch);
             appendBatches(log);
             if (random.nextBoolean()) {
@@ -92,7 +95,7 @@ final class RollbackTest {
 
     private PartitionLog restartAtRandom(PartitionLog log) {
         if (random.nextInt(3) == 0) {
-            log.appendMarker(++lastEpoch);
+            log.appendEpochMarker(++lastEpoch);
             model = model.withMarker(lastEpoch);
             storage.waitUntilDurable(log);
             storage.restartAfterPowerLoss();

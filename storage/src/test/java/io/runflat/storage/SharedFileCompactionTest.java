@@ -46,7 +46,7 @@ final class SharedFileCompactionTest {
         assertThat(logs).map(PartitionLog::getSizeBytes).containsOnly((long) BATCH_COUNT * OUTPUT_BATCH_SIZE);
     }
 
-    /** Shrinks each batch to {@link #OUTPUT_BATCH_SIZE}, and skips a range whose output is refused. */
+    /** Shrinks each batch to {@link #OUTPUT_BATCH_SIZE}, and skips a range whose output is rejected. */
     private void compactRanges(PartitionLog log) {
         for (HeldRange held : log.getRanges().listHeldRanges()) {
             long startOffset = held.range().startOffset();

@@ -122,7 +122,7 @@ final class SimulatedStorage {
     /** The log starts with a marker for epoch 1. */
     PartitionLog createLog(int partitionIndex) {
         PartitionLog log = getStore(partitionIndex).createLog(getPartitionId(partitionIndex));
-        log.appendMarker(1);
+        log.appendEpochMarker(1);
         deleteExpiredRecords(log);
         return log;
     }

@@ -23,7 +23,7 @@ class SnapshotPiecesTest {
     void fillHistory() {
         for (int producerId = 0; producerId < PRODUCER_COUNT; producerId++) {
             if (producerId < EPOCH_COUNT) {
-                leader.appendMarker(producerId + 2);
+                leader.appendEpochMarker(producerId + 2);
             }
             storage.scheduler.runUntil(() -> storage.getStore(0).hasCapacity(100), SimulatedStorage.TIMEOUT_MS);
             new TestBatch(leader.getEndEpoch(), producerId, 1, 70, 0, producerId, 0).appendTo(leader);

@@ -26,9 +26,9 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Measures one data directory on a real disk, with one shard and the defaults for 4 GiB of memory. {@code write DIRECTORY}
- * applies open-loop load and halts like a killed process; {@code read DIRECTORY} then recovers and replays. The system
- * properties below set the load. docs/benchmarking.md has the commands.
+ * Measures one data directory on a real disk, with one shard and the defaults for 4 GiB of memory. {@code write
+ * DIRECTORY} applies open-loop load and halts like a killed process; {@code read DIRECTORY} then recovers and replays.
+ * The system properties below set the load. docs/benchmarking.md has the commands.
  */
 final class StorageBenchmark {
     private static final int LOG_COUNT = Integer.getInteger("logCount", 300);
@@ -200,7 +200,7 @@ final class StorageBenchmark {
             PartitionId id = SimulatedStorage.getPartitionId(index);
             PartitionLog existing = directory.getLogStore(0).findLog(id);
             log = existing != null ? existing : directory.getLogStore(0).createLog(id);
-            log.appendMarker(log.getEndEpoch() + 2);
+            log.appendEpochMarker(log.getEndEpoch() + 2);
             log.setConfig(new LogConfig(LogConfig.UNLIMITED, LogConfig.UNLIMITED, SEGMENT_BYTES, Long.MAX_VALUE));
             log.setListener(this);
         }

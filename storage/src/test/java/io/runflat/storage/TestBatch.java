@@ -6,7 +6,10 @@ import io.netty.buffer.Unpooled;
 import io.runflat.common.RecordBatches;
 import java.util.SplittableRandom;
 
-/** A batch whose payload is determined by its fields. The payload is random, unless the batch is {@link #isCompressible}. */
+/**
+ * A batch whose payload is determined by its fields. The payload is random, unless the batch is
+ * {@link #isCompressible}.
+ */
 record TestBatch(
         int epoch,
         long baseOffset,

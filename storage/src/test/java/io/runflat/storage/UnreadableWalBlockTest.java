@@ -62,7 +62,7 @@ final class UnreadableWalBlockTest {
         DiskSnapshot snapshot = storage.fileSystem.takeSnapshot();
         List<Path> files = new ArrayList<>(storage.listFiles(".wal"));
         files.addAll(storage.listFiles(".data"));
-        int refusalCount = 0;
+        int rejectionCount = 0;
 
         for (Path file : files) {
             storage.fileSystem.restoreSnapshot(snapshot);
@@ -73,14 +73,14 @@ final class UnreadableWalBlockTest {
                     startWithUnreadableBlock(new Block(file, position));
                 } catch (RuntimeException e) {
                     assertThat(e).hasMessageContaining(file.toString());
-                    refusalCount++;
+                    rejectionCount++;
                 }
                 storage.restartAfterPowerLoss();
                 assertNothingIsLost();
                 storage.losePower();
             }
         }
-        assertThat(refusalCount).isPositive();
+        assertThat(rejectionCount).isPositive();
     }
 
     @Test

@@ -23,7 +23,10 @@ class WalCompressionTest {
     private final SplittableRandom random = new SplittableRandom(2);
     private final ByteBuf expected = Unpooled.buffer();
 
-    /** The sizes cover entries that span frames, and large batches, which a segment refers to if they are not compressed. */
+    /**
+     * The sizes cover entries that span frames, and large batches, which a segment refers to if they are not
+     * compressed.
+     */
     @ParameterizedTest
     @ValueSource(ints = {300, 5_000, 14_000, 40_000})
     void compressibleAndRandomBatchesSurvivePowerLoss(int maxBatchBytes) {

@@ -15,7 +15,9 @@ public final class ChecksumCollisions {
         return (int) checksum.getValue();
     }
 
-    /** Replaces the last four bytes of {@code buffer}, so that those from {@code startIndex} on have {@code checksum}. */
+    /**
+     * Replaces the last four bytes of {@code buffer}, so that those from {@code startIndex} on have {@code checksum}.
+     */
     public static void forceChecksum(ByteBuf buffer, int startIndex, int checksum) {
         int suffixIndex = buffer.writerIndex() - Integer.BYTES;
         // Runs the shift register backwards over the 32 bits of the suffix.

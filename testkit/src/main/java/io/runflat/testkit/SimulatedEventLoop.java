@@ -9,8 +9,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs tasks in submission order, each after a random latency, which interleaves different loops. An exception in a task
- * propagates out of the scheduler's run method.
+ * Runs tasks in submission order, each after a random latency, which interleaves different loops. An exception in a
+ * task propagates out of the scheduler's run method.
  */
 public final class SimulatedEventLoop implements EventLoop {
     private static final ThreadLocal<@Nullable SimulatedEventLoop> CURRENT = new ThreadLocal<>();

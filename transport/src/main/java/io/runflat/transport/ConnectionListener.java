@@ -17,12 +17,15 @@ public interface ConnectionListener {
     default void onConnected() {}
 
     /**
-     * {@code message} is valid only during the call unless retained. Throwing {@link
-     * io.runflat.common.MalformedDataException} closes this connection with {@link CloseCause#FAILED}.
+     * {@code message} is valid only during the call unless retained. Throwing
+     * {@link io.runflat.common.MalformedDataException} closes this connection with {@link CloseCause#FAILED}.
      */
     void onMessage(ByteBuf message);
 
-    /** More bytes of an incomplete message have arrived. A silence timeout must count them, since a message can be large. */
+    /**
+     * More bytes of an incomplete message have arrived. A idle time timeout must count them, since a message can be
+     * large.
+     */
     default void onPartialMessage() {}
 
     /** {@link Connection#isWritable} changed to true. */

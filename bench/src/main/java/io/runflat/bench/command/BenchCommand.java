@@ -14,7 +14,7 @@ import picocli.CommandLine.Mixin;
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             RunCommand.class,
-            VerifyCommand.class,
+            VerifyHistoryCommand.class,
             MergeCommand.class,
             CompareCommand.class,
             OperationsCommand.class,

@@ -2,7 +2,7 @@ package io.runflat.bench.command;
 
 import io.runflat.bench.compare.Comparison;
 import io.runflat.bench.compare.ScenarioPreset;
-import io.runflat.bench.fault.Scenario;
+import io.runflat.bench.fault.FaultScenario;
 import io.runflat.bench.rig.RigOptions;
 import io.runflat.local.ConsoleCommand;
 import io.runflat.local.cluster.NodeLauncher;
@@ -61,7 +61,7 @@ final class CompareCommand extends ConsoleCommand {
     @Override
     protected int runCommand(PrintWriter out) {
         compared.validateOptions();
-        SequencedMap<String, Scenario> cases = buildCases();
+        SequencedMap<String, FaultScenario> cases = buildCases();
         rig.enableIsolation();
         SequencedMap<String, NodeLauncher> systems = compared.createLaunchers(rig.getBrokerMemoryBytes());
         ReportPrinter printer = new ReportPrinter(out);
@@ -76,18 +76,18 @@ final class CompareCommand extends ConsoleCommand {
         return comparison.hasIncompleteRuns() ? ExitCode.SOFTWARE : ExitCode.OK;
     }
 
-    private SequencedMap<String, Scenario> buildCases() {
+    private SequencedMap<String, FaultScenario> buildCases() {
         List<List<String>> rateArguments = rates.isEmpty()
                 ? List.of(List.of())
                 : rates.stream().map(rate -> List.of("--rate=" + rate)).toList();
-        SequencedMap<String, Scenario> cases = new LinkedHashMap<>();
+        SequencedMap<String, FaultScenario> cases = new LinkedHashMap<>();
         for (String name : scenarioNames) {
             for (List<String> rateArgument : rateArguments) {
                 List<String> arguments = new ArrayList<>(List.of("--warm-up=45s"));
                 arguments.addAll(ScenarioPreset.combineArguments(ScenarioPreset.parsePresets(name)));
                 arguments.addAll(scenarioArguments);
                 arguments.addAll(rateArgument);
-                Scenario scenario = Scenario.parseArguments(arguments.toArray(String[]::new));
+                FaultScenario scenario = FaultScenario.parseArguments(arguments.toArray(String[]::new));
                 cases.put(name + "-" + scenario.getLoad().getLabel(), scenario);
             }
         }

@@ -1,6 +1,6 @@
 package io.runflat.bench.command;
 
-import io.runflat.bench.connections.ConnectionOptions;
+import io.runflat.bench.connections.ConnectionLoadOptions;
 import io.runflat.bench.connections.ConnectionRun;
 import io.runflat.bench.connections.ViolationException;
 import io.runflat.local.ConsoleCommand;
@@ -17,7 +17,7 @@ import picocli.CommandLine.Mixin;
                 + " The exit code is 3 after a violation.")
 final class ConnectionsCommand extends ConsoleCommand {
     @Mixin
-    ConnectionOptions options = new ConnectionOptions();
+    ConnectionLoadOptions options = new ConnectionLoadOptions();
 
     @Override
     protected int runCommand(PrintWriter out) {

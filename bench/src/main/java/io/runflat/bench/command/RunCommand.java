@@ -1,7 +1,7 @@
 package io.runflat.bench.command;
 
 import io.runflat.bench.fault.FaultOptions;
-import io.runflat.bench.fault.Scenario;
+import io.runflat.bench.fault.FaultScenario;
 import io.runflat.bench.rig.Rig;
 import io.runflat.bench.rig.RigOptions;
 import io.runflat.local.CommandException;
@@ -39,7 +39,7 @@ final class RunCommand extends ConsoleCommand {
     Optional<Path> jsonFile = Optional.empty();
 
     @Mixin
-    Scenario scenario = new Scenario();
+    FaultScenario scenario = new FaultScenario();
 
     @Mixin
     RigOptions rig = new RigOptions();

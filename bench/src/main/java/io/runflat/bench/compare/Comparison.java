@@ -1,6 +1,6 @@
 package io.runflat.bench.compare;
 
-import io.runflat.bench.fault.Scenario;
+import io.runflat.bench.fault.FaultScenario;
 import io.runflat.bench.rig.Rig;
 import io.runflat.bench.rig.RigOptions;
 import io.runflat.local.CommandException;
@@ -33,7 +33,7 @@ public final class Comparison {
         this.printer = printer;
     }
 
-    public void runCase(String caseName, Scenario scenario, int repetitionCount) {
+    public void runCase(String caseName, FaultScenario scenario, int repetitionCount) {
         List<ComparedRun> runs = new ArrayList<>();
         for (int repetition = 1; repetition <= repetitionCount; repetition++) {
             for (Map.Entry<String, NodeLauncher> system : systems.entrySet()) {
@@ -62,7 +62,7 @@ public final class Comparison {
                 .anyMatch(run -> run.system().equals(system) && run.report() != null && run.findMeasurements() == null);
     }
 
-    private @Nullable RunReport runSystem(String runName, NodeLauncher launcher, Scenario scenario) {
+    private @Nullable RunReport runSystem(String runName, NodeLauncher launcher, FaultScenario scenario) {
         printer.printLine("\n== " + runName);
         try {
             RunReport report = Rig.runScenario(rig, launcher, scenario, printer);

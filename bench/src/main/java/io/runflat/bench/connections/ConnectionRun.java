@@ -38,12 +38,12 @@ public final class ConnectionRun {
 
     private record Client(int index, BrokerConnection connection, List<SimulatedProducer> producers) {}
 
-    private final ConnectionOptions options;
+    private final ConnectionLoadOptions options;
     private final PrintWriter out;
     private final String topic = "connections-" + Uuid.randomUuid();
     private final List<Client> clients = new ArrayList<>();
 
-    public ConnectionRun(ConnectionOptions options, PrintWriter out) {
+    public ConnectionRun(ConnectionLoadOptions options, PrintWriter out) {
         options.validateOptions();
         this.options = options;
         this.out = out;

@@ -112,7 +112,7 @@ public final class ControllerBenchCommand implements Callable<Integer> {
                 }
                 // These brokers are in one rack, so no partition loses two replicas.
                 for (int round = 1; round <= roundCount; round++) {
-                    run.measureBrokerCrash(round * SimulatedBroker.RACK_COUNT);
+                    run.measureBrokerCrash(round * EmulatedBroker.RACK_COUNT);
                 }
             }
         }

@@ -1,7 +1,7 @@
 package io.runflat.bench.controller;
 
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.local.CommandException;
 import io.runflat.local.Tasks;
 import io.runflat.local.Units;
@@ -103,7 +103,7 @@ final class ControllerRun {
         int controllerId = fleet.getActiveControllerId();
         long startNs = System.nanoTime();
         startFault.accept(controllerId);
-        fleet.runOnAllBrokers("The failover", SimulatedBroker::commitRecord);
+        fleet.runOnAllBrokers("The failover", EmulatedBroker::commitRecord);
         printDuration("Fail over after " + signalName + " to the active controller", startNs);
         endFault.accept(controllerId);
         fleet.waitForCatchUp(controllerId);

@@ -1,11 +1,11 @@
 package io.runflat.bench.controller;
 
 import io.runflat.common.PartitionId;
-import io.runflat.controller.protocol.AlterPartitionsRequest;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
-import io.runflat.controller.protocol.ControllerError;
+import io.runflat.control.protocol.AlterPartitionsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterPartitionsRequest.Admission;
+import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.control.protocol.ControllerError;
 import io.runflat.local.CommandException;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
@@ -19,14 +19,14 @@ import org.HdrHistogram.Recorder;
 
 /** One leader that removes a follower from its ISRs and admits it again, with one request in flight. */
 final class IsrChanges {
-    private final SimulatedBroker leader;
+    private final EmulatedBroker leader;
     private final ClusterImage image;
     private final Recorder latenciesUs;
     private final List<List<PartitionId>> batches;
     private long changeCount;
 
     /** Requires that {@code image} is current, and that nothing else changes the partitions. */
-    IsrChanges(SimulatedBroker leader, ClusterImage image, int batchSize, Recorder latenciesUs) {
+    IsrChanges(EmulatedBroker leader, ClusterImage image, int batchSize, Recorder latenciesUs) {
         this.leader = leader;
         this.image = image;
         this.latenciesUs = latenciesUs;

@@ -2,8 +2,8 @@ package io.runflat.bench.controller;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.runflat.common.Endpoint;
-import io.runflat.controller.client.ClusterObserver;
-import io.runflat.controller.protocol.ControllerStatus;
+import io.runflat.control.protocol.ControllerStatus;
+import io.runflat.lifecycle.ClusterObserver;
 import io.runflat.local.CommandException;
 import io.runflat.local.Tasks;
 import io.runflat.local.Waits;
@@ -32,7 +32,7 @@ final class SimulatedFleet implements AutoCloseable {
     private final NettyEventLoop observerLoop = NettyEventLoop.start("observer");
     private final List<NettyEventLoop> brokerLoops =
             List.of(NettyEventLoop.start("brokers-0"), NettyEventLoop.start("brokers-1"));
-    private final List<SimulatedBroker> brokers = new ArrayList<>();
+    private final List<EmulatedBroker> brokers = new ArrayList<>();
     private final ClusterObserver observer;
 
     SimulatedFleet(LocalCluster cluster, int brokerCount) {
@@ -45,7 +45,7 @@ final class SimulatedFleet implements AutoCloseable {
         observer =
                 new ClusterObserver(controllers, observerLoop, new NettyTransport(clusterId, ByteBufAllocator.DEFAULT));
         for (int id = 1; id <= brokerCount; id++) {
-            brokers.add(new SimulatedBroker(id, clusterId, controllers, brokerLoops.get(id % brokerLoops.size())));
+            brokers.add(new EmulatedBroker(id, clusterId, controllers, brokerLoops.get(id % brokerLoops.size())));
         }
     }
 
@@ -57,13 +57,13 @@ final class SimulatedFleet implements AutoCloseable {
         return observer.getClient().getActiveControllerId();
     }
 
-    SimulatedBroker getFirstBroker() {
+    EmulatedBroker getFirstBroker() {
         return brokers.getFirst();
     }
 
     void registerBrokers() {
         observer.getClient().start();
-        runOnAllBrokers("Registering the brokers", SimulatedBroker::registerBroker);
+        runOnAllBrokers("Registering the brokers", EmulatedBroker::registerBroker);
         waitForImage(
                 "all brokers unfenced",
                 image -> image.brokers().size() == brokers.size()
@@ -71,16 +71,16 @@ final class SimulatedFleet implements AutoCloseable {
     }
 
     void crashBroker(int brokerId) {
-        brokers.stream().filter(broker -> broker.getId() == brokerId).forEach(SimulatedBroker::closeSockets);
+        brokers.stream().filter(broker -> broker.getId() == brokerId).forEach(EmulatedBroker::closeSockets);
         brokers.removeIf(broker -> broker.getId() == brokerId);
     }
 
-    <T> List<T> runOnAllBrokers(String description, Function<SimulatedBroker, CompletableFuture<T>> action) {
+    <T> List<T> runOnAllBrokers(String description, Function<EmulatedBroker, CompletableFuture<T>> action) {
         return runOnAllBrokers(description, Duration.ZERO, action);
     }
 
     <T> List<T> runOnAllBrokers(
-            String description, Duration expectedDuration, Function<SimulatedBroker, CompletableFuture<T>> action) {
+            String description, Duration expectedDuration, Function<EmulatedBroker, CompletableFuture<T>> action) {
         List<CompletableFuture<T>> results = brokers.stream().map(action).toList();
         return results.stream()
                 .map(result -> Tasks.waitForResult(result, TIMEOUT.plus(expectedDuration), description))

@@ -27,7 +27,9 @@ public enum FaultKind {
     POWER_LOSS(true),
     /** Evicts the node's files from the page cache, once. */
     COLD_CACHE(true),
-    /** Overwrites a range in each WAL or Raft log file, lets the node run on for the fault's length, and restarts it. */
+    /**
+     * Overwrites a range in each WAL or Raft log file, lets the node run on for the fault's length, and restarts it.
+     */
     CORRUPT_WAL(false),
     /** Like {@link #CORRUPT_WAL}, for a broker's checkpoint or a controller's snapshot. */
     CORRUPT_CHECKPOINT(false),

@@ -43,15 +43,15 @@ public final class LocalClusterControl extends LocalClusterMonitor {
 
     @Override
     public List<Runnable> createSchedules(FaultContext context) {
-        FaultInjector injector =
-                new FaultInjector(cluster, disks, context, nodeIds -> checkNodes(nodeIds, context.violations()));
+        ScenarioFaultInjector injector = new ScenarioFaultInjector(
+                cluster, disks, context, nodeIds -> checkNodes(nodeIds, context.violations()));
         List<Runnable> schedules = new ArrayList<>();
         scriptedFaults.forEach(scripted -> schedules.add(() -> runScript(scripted, injector, context.clock())));
         randomFaults.ifPresent(faults -> schedules.add(() -> runRandomFaults(faults, injector, context)));
         return schedules;
     }
 
-    private static void runScript(ScriptedFault scripted, FaultInjector injector, RunClock clock) {
+    private static void runScript(ScriptedFault scripted, ScenarioFaultInjector injector, RunClock clock) {
         for (Duration start : scripted.starts()) {
             clock.sleepUntil(clock.getMeasurementStartNs() + start.toNanos());
             if (clock.getNowNs() < clock.getMeasurementEndNs()) {
@@ -61,7 +61,7 @@ public final class LocalClusterControl extends LocalClusterMonitor {
     }
 
     /** The next fault begins only when every partition has all its copies again. */
-    private static void runRandomFaults(RandomFaults faults, FaultInjector injector, FaultContext context) {
+    private static void runRandomFaults(RandomFaults faults, ScenarioFaultInjector injector, FaultContext context) {
         RunClock clock = context.clock();
         clock.sleepUntil(clock.getMeasurementStartNs());
         while (true) {

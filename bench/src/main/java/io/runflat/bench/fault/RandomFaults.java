@@ -6,8 +6,8 @@ import java.util.Random;
 import java.util.stream.Stream;
 
 /**
- * Draws faults that the guarantees cover: each affects one node, except that a power loss may affect all. The same
- * seed gives the same sequence.
+ * Draws faults that the guarantees cover: each affects one node, except that a power loss may affect all. The same seed
+ * gives the same sequence.
  */
 final class RandomFaults {
     private static final long MIN_LENGTH_MS = 100;

@@ -9,9 +9,10 @@ import java.util.List;
 /**
  * Kafka clients in other languages, as processes with one interface.
  *
- * <p>A producer is idempotent. It sends each line {@code INTEGER_KEY VALUE} of its standard input, and exits with code 0 if all
- * were acknowledged. A consumer joins the group that has the topic's name, starts at the earliest offset, commits every
- * 500 ms, and prints {@code PARTITION OFFSET KEY VALUE} per record until it has reached its count or gets SIGTERM.
+ * <p>A producer is idempotent. It sends each line {@code INTEGER_KEY VALUE} of its standard input, and exits with code
+ * 0 if all were acknowledged. A consumer joins the group that has the topic's name, starts at the earliest offset,
+ * commits every 500 ms, and prints {@code PARTITION OFFSET KEY VALUE} per record until it has reached its count or gets
+ * SIGTERM.
  */
 public enum ExternalClient {
     KCAT("", "kcat", "-V"),

@@ -76,7 +76,7 @@ final class LoopDisk {
     /** Loses what was not written to the device. All further I/O fails until {@link #remountDisk}. */
     synchronized void shutDownFileSystem() {
         checkFaultIsAllowed();
-        LinuxCalls.shutDownFileSystem(mountPoint);
+        RigSystemCalls.shutDownFileSystem(mountPoint);
     }
 
     synchronized void remountDisk() {
@@ -111,7 +111,7 @@ final class LoopDisk {
 
     void evictPageCache() {
         syncDisk();
-        LocalFiles.listTree(mountPoint).forEach(LinuxCalls::evictFromPageCache);
+        LocalFiles.listTree(mountPoint).forEach(RigSystemCalls::evictFromPageCache);
     }
 
     long readWrittenBytes() {

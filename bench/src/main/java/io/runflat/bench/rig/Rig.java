@@ -1,9 +1,9 @@
 package io.runflat.bench.rig;
 
 import io.runflat.bench.fault.DiskFaults;
+import io.runflat.bench.fault.FaultScenario;
 import io.runflat.bench.fault.InjectedDiskFaults;
 import io.runflat.bench.fault.LocalClusterControl;
-import io.runflat.bench.fault.Scenario;
 import io.runflat.local.Cleanup;
 import io.runflat.local.CommandException;
 import io.runflat.local.SystemCommands;
@@ -30,14 +30,14 @@ public final class Rig {
     private static final double DISK_SIZE_FACTOR = 1.3;
 
     private final RigOptions options;
-    private final Scenario scenario;
+    private final FaultScenario scenario;
     private final LoadOptions load;
     private final ReportPrinter printer;
     private final TemporaryDirectory directory;
     private final Cleanup cleanup;
     private final LoopDiskFaults loopDisks = new LoopDiskFaults();
 
-    private Rig(RigOptions options, Scenario scenario, ReportPrinter printer, TemporaryDirectory directory) {
+    private Rig(RigOptions options, FaultScenario scenario, ReportPrinter printer, TemporaryDirectory directory) {
         this.options = options;
         this.scenario = scenario;
         this.load = scenario.getLoad();
@@ -48,7 +48,7 @@ public final class Rig {
 
     /** Prints progress and the report. */
     public static RunReport runScenario(
-            RigOptions options, NodeLauncher launcher, Scenario scenario, ReportPrinter printer) {
+            RigOptions options, NodeLauncher launcher, FaultScenario scenario, ReportPrinter printer) {
         scenario.getLoad().validateOptions();
         options.nodes.validateOptions();
         Units.checkRange("--broker-memory", options.brokerMemoryBytes, Units.GIB / 2, 4096 * Units.GIB);

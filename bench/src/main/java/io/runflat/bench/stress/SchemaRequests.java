@@ -23,7 +23,9 @@ import org.apache.kafka.common.protocol.types.Type;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
-/** Builds a request from its schema. The arrays at one depth are long and have distinct elements; the others have one. */
+/**
+ * Builds a request from its schema. The arrays at one depth are long and have distinct elements; the others have one.
+ */
 record SchemaRequests(int longArrayDepth, int longArrayLength) {
     static final String NAME_PREFIX = "stress-name-";
 

@@ -161,7 +161,7 @@ final class StressContext implements AutoCloseable {
         return responseCount.sum();
     }
 
-    /** The connections that a broker closed or refused. */
+    /** The connections that a broker closed or rejected. */
     long getClosedCount() {
         return closedCount.sum();
     }

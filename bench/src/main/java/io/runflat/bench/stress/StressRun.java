@@ -23,7 +23,9 @@ import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine;
 
-/** Applies loads at once to a new cluster of three brokers, while {@link LoadRun} measures and checks a small client. */
+/**
+ * Applies loads at once to a new cluster of three brokers, while {@link LoadRun} measures and checks a small client.
+ */
 record StressRun(StressOptions options, List<StressLoad> loads, PrintWriter out) {
     private static final int OPEN_FILE_LIMIT = 1_024;
 

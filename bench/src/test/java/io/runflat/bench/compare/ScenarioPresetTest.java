@@ -3,7 +3,7 @@ package io.runflat.bench.compare;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.runflat.bench.fault.Scenario;
+import io.runflat.bench.fault.FaultScenario;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,7 +15,7 @@ class ScenarioPresetTest {
     @EnumSource
     void hasValidArguments(ScenarioPreset preset) {
         List<String> arguments = ScenarioPreset.combineArguments(ScenarioPreset.parsePresets(preset.getName()));
-        assertThat(Scenario.parseArguments(arguments.toArray(String[]::new))
+        assertThat(FaultScenario.parseArguments(arguments.toArray(String[]::new))
                         .getLoad()
                         .getDuration())
                 .isGreaterThan(Duration.ofSeconds(10));
@@ -29,7 +29,7 @@ class ScenarioPresetTest {
     }
 
     @Test
-    void refusesToCombineAReplay() {
+    void rejectsToCombineAReplay() {
         assertThatThrownBy(() -> ScenarioPreset.parsePresets("kill+replay")).hasMessageContaining("a run of its own");
     }
 }

@@ -41,10 +41,10 @@ class ScenarioTest {
             --random-faults=1 --fault=kill,node=1    | --random-faults excludes --fault
             --random-faults=1 --replication-factor=2 | needs at least 3 replicas
             """)
-    void refusesInvalidArgumentsBeforeAnyNodeStarts(String arguments, String expectedMessage, @TempDir Path directory) {
+    void rejectsInvalidArgumentsBeforeAnyNodeStarts(String arguments, String expectedMessage, @TempDir Path directory) {
         LocalCluster cluster = LocalCluster.openCluster(new ClusterOptions(directory));
         assertThatThrownBy(() -> {
-                    Scenario scenario = Scenario.parseArguments(arguments.split(" ", -1));
+                    FaultScenario scenario = FaultScenario.parseArguments(arguments.split(" ", -1));
                     new LocalClusterControl(cluster, new InjectedDiskFaults(cluster), scenario.load, scenario.faults);
                 })
                 .isInstanceOf(CommandException.class)

@@ -10,14 +10,14 @@ class NumberedValuesTest {
     private final NumberedValues values = new NumberedValues(3, 100);
 
     @Test
-    void countsUnreadValuesAndRefusesADuplicate() {
+    void countsUnreadValuesAndRejectsADuplicate() {
         assertThat(values.checkValue(values.createValue(2))).isEqualTo(2);
         assertThat(values.getUnreadCount()).isEqualTo(2);
         assertThatThrownBy(() -> values.checkValue(values.createValue(2))).hasMessage("Read value 2 twice");
     }
 
     @Test
-    void refusesChangedTruncatedAndUnsentValues() {
+    void rejectsChangedTruncatedAndUnsentValues() {
         byte[] changed = values.createValue(1);
         changed[99]++;
         for (byte[] value :

@@ -16,7 +16,7 @@ class CpuPlanTest {
     }
 
     @Test
-    void refusesAListThatLeavesNoCpuForTheGenerator() {
+    void rejectsAListThatLeavesNoCpuForTheGenerator() {
         assertThatThrownBy(() -> new CpuPlan(CpuPlan.parseCpuList("0-8"), 3, 2, 3))
                 .hasMessageContaining("need at least 10");
     }

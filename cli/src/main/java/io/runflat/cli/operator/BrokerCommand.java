@@ -1,13 +1,13 @@
 package io.runflat.cli.operator;
 
 import io.runflat.cli.operator.ClusterConnection.ClusterState;
-import io.runflat.controller.placement.ReassignmentPlanner;
-import io.runflat.controller.placement.ReassignmentPlanner.Move;
-import io.runflat.controller.protocol.UnregisterBrokerRequest;
+import io.runflat.control.protocol.UnregisterBrokerRequest;
 import io.runflat.local.HelpOption;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.placement.ReassignmentPlanner;
+import io.runflat.placement.ReassignmentPlanner.Move;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

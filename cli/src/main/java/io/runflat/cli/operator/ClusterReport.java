@@ -47,7 +47,7 @@ record ClusterReport(
         HEALTHY,
         /** Redundancy is reduced: a node, a directory or a replica is not working. */
         DEGRADED,
-        /** A partition refuses writes, or no broker is serving. */
+        /** A partition rejects writes, or no broker is serving. */
         UNAVAILABLE
     }
 

@@ -62,7 +62,7 @@ final class DirectoryOptions {
         return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
     }
 
-    /** Refuses the directory of a running broker, whose changes would look like corruption. */
+    /** Rejects the directory of a running broker, whose changes would look like corruption. */
     DirectoryInspection inspectDirectory() throws IOException {
         Path lockFile = path.resolve("lock");
         if (Files.exists(lockFile)) {

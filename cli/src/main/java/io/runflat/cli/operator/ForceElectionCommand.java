@@ -1,8 +1,8 @@
 package io.runflat.cli.operator;
 
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ElectLeadersRequest;
-import io.runflat.controller.protocol.ElectLeadersRequest.ReplicaPosition;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ElectLeadersRequest;
+import io.runflat.control.protocol.ElectLeadersRequest.ReplicaPosition;
 import io.runflat.local.CommandException;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
@@ -180,8 +180,8 @@ final class ForceElectionCommand extends OperatorCommand {
         printProgress(preview.stream().filter(Election::mayLoseRecords).count() + " of " + preview.size()
                 + " partitions may lose acknowledged records permanently. Starting the unavailable brokers avoids that."
                 + " Type yes to elect:");
-        String answer = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
-        return answer != null && answer.strip().equals("yes");
+        String reply = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
+        return reply != null && reply.strip().equals("yes");
     }
 
     private void printElections(Result result) {

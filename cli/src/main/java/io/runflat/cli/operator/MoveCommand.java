@@ -1,12 +1,12 @@
 package io.runflat.cli.operator;
 
 import io.runflat.cli.operator.ClusterConnection.ClusterState;
-import io.runflat.controller.placement.ReassignmentPlanner;
-import io.runflat.controller.placement.ReassignmentPlanner.Move;
 import io.runflat.local.CommandException;
 import io.runflat.local.Units;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
+import io.runflat.placement.ReassignmentPlanner;
+import io.runflat.placement.ReassignmentPlanner.Move;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

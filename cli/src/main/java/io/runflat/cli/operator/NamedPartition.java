@@ -90,7 +90,10 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean 
         return !info.targetReplicas().isEmpty();
     }
 
-    /** A replica that a reassignment is still adding does not count as missing. One that is incomplete or substituted does. */
+    /**
+     * A replica that a reassignment is still adding does not count as missing. One that is incomplete or substituted
+     * does.
+     */
     boolean isUnderReplicated(ClusterImage image) {
         return getWritableIsr(image).stream()
                         .filter(info.getCompleteAssignedIsr()::contains)
@@ -106,7 +109,10 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean 
         return stalled || getWritableIsr(image).size() < info.minInsyncReplicas();
     }
 
-    /** Returns whether stopping {@code brokerId} would stop the writes, delay the recovery election, or leave too few good copies. */
+    /**
+     * Returns whether stopping {@code brokerId} would stop the writes, delay the recovery election, or leave too few
+     * good copies.
+     */
     boolean dependsOnBroker(ClusterImage image, int brokerId) {
         if (isOffline() || stalled) {
             return info.replicas().contains(brokerId);

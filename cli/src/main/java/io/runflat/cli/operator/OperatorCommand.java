@@ -22,7 +22,7 @@ import picocli.CommandLine.Spec;
 
 /** Base of the operator commands. Standard output has only the result; progress and errors go to standard error. */
 abstract class OperatorCommand implements Callable<Integer> {
-    /** The command worked, and its answer is negative: degraded, unsafe, corrupt or not confirmed. */
+    /** The command worked, and its response is negative: degraded, unsafe, corrupt or not confirmed. */
     static final int NEGATIVE_EXIT_CODE = 3;
 
     /** Partitions are offline, or work is unfinished. */

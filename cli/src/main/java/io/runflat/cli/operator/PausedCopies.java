@@ -2,12 +2,12 @@ package io.runflat.cli.operator;
 
 import io.runflat.cli.operator.ClusterConnection.ClusterState;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.placement.ReassignmentPlanner;
-import io.runflat.controller.placement.ReassignmentPlanner.Move;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
+import io.runflat.placement.ReassignmentPlanner;
+import io.runflat.placement.ReassignmentPlanner.Move;
 import io.runflat.replication.status.BrokerStatus;
 import java.util.Collection;
 import java.util.HashSet;
@@ -19,7 +19,10 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Finds and redirects the moves whose backfill is paused for lack of space. The metadata shows their directories as writable. */
+/**
+ * Finds and redirects the moves whose backfill is paused for lack of space. The metadata shows their directories as
+ * writable.
+ */
 final class PausedCopies {
     private record Copy(PartitionId partitionId, int brokerId) {}
 
@@ -53,9 +56,10 @@ final class PausedCopies {
     }
 
     /**
-     * Returns the redirection of one paused move among {@code partitions}. A broker keeps its moves while a running reassignment is
-     * about to delete one of its replicas. That includes a redirected partial copy, whose space may suffice for the others.
-     * A broker with an unfinished copy gets no further one, because that copy may need all of its spare space.
+     * Returns the redirection of one paused move among {@code partitions}. A broker keeps its moves while a running
+     * reassignment is about to delete one of its replicas. That includes a redirected partial copy, whose space may
+     * suffice for the others. A broker with an unfinished copy gets no further one, because that copy may need all of
+     * its spare space.
      */
     Optional<Move> planRedirection(ClusterState state, List<NamedPartition> partitions) {
         Set<Integer> releasingBrokerIds = partitions.stream()
@@ -93,8 +97,8 @@ final class PausedCopies {
     }
 
     /**
-     * Returns whether {@code move} assigns a redirected copy again, or another one to its broker while that is full, although every
-     * replica that it removes could stay.
+     * Returns whether {@code move} assigns a redirected copy again, or another one to its broker while that is full,
+     * although every replica that it removes could stay.
      */
     boolean reversesRedirection(ClusterImage image, Move move) {
         PartitionInfo partition = Objects.requireNonNull(image.findPartition(move.partitionId()));
@@ -107,14 +111,20 @@ final class PausedCopies {
                                 || ReassignmentPlanner.isUnwritable(image, partition, id));
     }
 
-    /** True for an adding replica or a permanent substitute. A former destination counts, because its backfill continues. */
+    /**
+     * True for an adding replica or a permanent substitute. A former destination counts, because its backfill
+     * continues.
+     */
     private static boolean isDestination(PartitionInfo partition, int brokerId) {
         return partition.addingReplicas().contains(brokerId)
                 || (ReassignmentPlanner.getFinalReplicas(partition).contains(brokerId)
                         && !partition.getAssignedReplicas().contains(brokerId));
     }
 
-    /** Includes a replica outside the ISR in a full directory, which may be neither incomplete nor assigned a directory yet. */
+    /**
+     * Includes a replica outside the ISR in a full directory, which may be neither incomplete nor assigned a directory
+     * yet.
+     */
     private List<Integer> listBlockedReplicas(ClusterImage image, PartitionInfo partition) {
         List<Integer> pausedIds = listPausedReplicas(partition);
         return ReassignmentPlanner.getFinalReplicas(partition).stream()

@@ -1,8 +1,8 @@
 package io.runflat.cli.operator;
 
 import io.runflat.cli.operator.ClusterConnection.ClusterState;
-import io.runflat.controller.placement.ReassignmentPlanner;
-import io.runflat.controller.placement.ReassignmentPlanner.Move;
+import io.runflat.placement.ReassignmentPlanner;
+import io.runflat.placement.ReassignmentPlanner.Move;
 import java.util.List;
 import java.util.Set;
 import picocli.CommandLine.Command;

@@ -33,7 +33,7 @@ final class VerifyCommand extends OperatorCommand {
     DirectoryOptions directory;
 
     private final List<CorruptRange> corruptRanges = new ArrayList<>();
-    private final List<AbsentRange> absentRanges = new ArrayList<>();
+    private final List<AbsentRangeReport> absentRanges = new ArrayList<>();
     private long totalBytes;
     private long verifiedBytes;
     private long batchCount;
@@ -49,7 +49,7 @@ final class VerifyCommand extends OperatorCommand {
             long verifiedBytes,
             List<String> damagedParts,
             List<CorruptRange> corruptRanges,
-            List<AbsentRange> absentRanges) {
+            List<AbsentRangeReport> absentRanges) {
         String describeState() {
             if (intact) {
                 return "intact";
@@ -126,7 +126,7 @@ final class VerifyCommand extends OperatorCommand {
 
         @Override
         public void visitAbsentRange(long startOffset, long endOffset) {
-            absentRanges.add(new AbsentRange(partitionId, startOffset, endOffset));
+            absentRanges.add(new AbsentRangeReport(partitionId, startOffset, endOffset));
         }
     }
 }

@@ -7,12 +7,10 @@ import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.Endpoint;
 import io.runflat.common.TopicId;
-import io.runflat.controller.placement.ReassignmentPlanner;
-import io.runflat.controller.placement.ReassignmentPlanner.Move;
-import io.runflat.controller.protocol.AlterReassignmentsRequest;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.DescribeQuorumRequest;
-import io.runflat.controller.protocol.Outcome;
+import io.runflat.control.protocol.AlterReassignmentsRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.DescribeQuorumRequest;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
@@ -22,6 +20,8 @@ import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.SecurityImage;
+import io.runflat.placement.ReassignmentPlanner;
+import io.runflat.placement.ReassignmentPlanner.Move;
 import io.runflat.replication.status.BackfillProgress;
 import io.runflat.replication.status.BrokerStatus;
 import java.time.Duration;
@@ -40,7 +40,10 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Runs drains and rebalances against brokers with limited space. A partial copy occupies it until its reassignment completes. */
+/**
+ * Runs drains and rebalances against brokers with limited space. A partial copy occupies it until its reassignment
+ * completes.
+ */
 class PausedCopiesTest {
     private static final int WIDTH = 8;
 

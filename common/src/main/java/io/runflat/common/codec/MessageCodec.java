@@ -21,7 +21,7 @@ import io.runflat.common.MalformedDataException;
  * </pre>
  *
  * <p>A later version may append enum constants, add tags, and append {@code @Nullable} components to a record: an older
- * reader skips those components, and a newer reader gets null for them. Recursive types are refused, so decoding needs
+ * reader skips those components, and a newer reader gets null for them. Recursive types are rejected, so decoding needs
  * bounded stack, and its memory is proportional to the input. Decoded collections are unmodifiable.
  */
 public final class MessageCodec<T> {

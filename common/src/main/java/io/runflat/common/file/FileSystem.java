@@ -60,8 +60,9 @@ public interface FileSystem {
     }
 
     /**
-     * Makes all writes to the files of the volume that has {@code directory} durable. Returns false, without any effect, where
-     * that is not supported. It never raises {@link DiskFullException}, because a failed sync must not be retried.
+     * Makes all writes to the files of the volume that has {@code directory} durable. Returns false, without any
+     * effect, where that is not supported. It never raises {@link DiskFullException}, because a failed sync must not be
+     * retried.
      */
     default boolean trySyncVolume(Path directory) throws IOException {
         return false;

@@ -77,7 +77,7 @@ class MessageCodecTest {
     }
 
     @Test
-    void refusesTruncatedAndTrailingBytes() {
+    void rejectsTruncatedAndTrailingBytes() {
         byte[] bytes = CODEC.encode(MESSAGE);
         for (int length = 0; length <= bytes.length + 1; length++) {
             byte[] input = Arrays.copyOf(bytes, length);
@@ -88,7 +88,7 @@ class MessageCodecTest {
     }
 
     @Test
-    void refusesUnknownTagOrdinalAndOversizedLength() {
+    void rejectsUnknownTagOrdinalAndOversizedLength() {
         for (String hex : List.of("060200", "04060001" + "04", "040afeffffff0f", "040602ff00")) {
             assertThatThrownBy(() -> MessageCodec.create(Shape.class)
                             .decode(HexFormat.of().parseHex(hex)))
@@ -100,21 +100,21 @@ class MessageCodecTest {
     @Test
     void throwsOnlyMalformedDataExceptionForCorruptInput() {
         Random random = new Random(1);
-        int refusalCount = 0;
+        int rejectionCount = 0;
         for (int iteration = 0; iteration < 20_000; iteration++) {
             byte[] bytes = CODEC.encode(MESSAGE);
             bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
             try {
                 assertThat(CODEC.decode(bytes)).isNotNull();
             } catch (MalformedDataException expected) {
-                refusalCount++;
+                rejectionCount++;
             }
         }
-        assertThat(refusalCount).isPositive();
+        assertThat(rejectionCount).isPositive();
     }
 
     @Test
-    void refusesTypesWithoutFormat() {
+    void rejectsTypesWithoutFormat() {
         assertThatThrownBy(() -> MessageCodec.create(Recursive.class)).hasMessageContaining("recursive");
         assertThatThrownBy(() -> MessageCodec.create(Unsupported.class)).hasMessageContaining("double");
     }

@@ -1,15 +1,15 @@
 package io.runflat.controller.admin;
 
-import static io.runflat.controller.protocol.ControllerError.INVALID_CONFIG;
+import static io.runflat.control.protocol.ControllerError.INVALID_CONFIG;
 import static io.runflat.metadata.BrokerOverrides.CLUSTER_DEFAULT;
 
-import io.runflat.controller.log.MetadataWriter;
-import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.Outcome;
-import io.runflat.controller.validation.RefusalException;
+import io.runflat.control.log.MetadataWriter;
+import io.runflat.control.protocol.AlterBrokerConfigsRequest;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Change;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Operation;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.Outcome;
+import io.runflat.controller.validation.RejectionException;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
@@ -33,7 +33,7 @@ public final class BrokerConfigControl {
     }
 
     public Outcome.Response alterConfigs(AlterBrokerConfigsRequest request) {
-        return RefusalException.collectOutcomes(request.brokers(), alteration -> {
+        return RejectionException.collectOutcomes(request.brokers(), alteration -> {
             int brokerId = alteration.brokerId();
             Map<String, String> current = state.getBrokerOverrides().getValues(brokerId);
             SortedMap<String, String> values = new TreeMap<>(alteration.replaceAll() ? Map.of() : current);
@@ -59,25 +59,25 @@ public final class BrokerConfigControl {
 
     private String parseValue(int brokerId, Change change) {
         if (brokerId != CLUSTER_DEFAULT && state.findBroker(brokerId) == null) {
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.BROKER_ID_NOT_REGISTERED, "Broker " + brokerId + " is not registered");
         }
         String value = change.value();
         if (change.operation() != Operation.SET || value == null) {
-            throw new RefusalException(INVALID_CONFIG, change.name() + " can only be set to a value or deleted");
+            throw new RejectionException(INVALID_CONFIG, change.name() + " can only be set to a value or deleted");
         }
         try {
             BrokerSetting setting = BrokerSetting.getByName(change.name());
             if (setting == BrokerSetting.CORDONED_LOG_DIRS && brokerId == CLUSTER_DEFAULT) {
-                throw new RefusalException(INVALID_CONFIG, change.name() + " needs a broker ID");
+                throw new RejectionException(INVALID_CONFIG, change.name() + " needs a broker ID");
             }
             if (setting == BrokerSetting.OFFSETS_SKIP_LOST_RANGES && brokerId != CLUSTER_DEFAULT) {
-                throw new RefusalException(
+                throw new RejectionException(
                         INVALID_CONFIG, change.name() + " can only be set as the default of all brokers");
             }
             return setting.normalizeValue(value);
         } catch (IllegalArgumentException e) {
-            throw new RefusalException(INVALID_CONFIG, String.valueOf(e.getMessage()));
+            throw new RejectionException(INVALID_CONFIG, String.valueOf(e.getMessage()));
         }
     }
 }

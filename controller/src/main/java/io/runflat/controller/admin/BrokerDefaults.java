@@ -60,8 +60,8 @@ record BrokerDefaults(Set<Map<String, String>> settingsOfBrokers, boolean isComp
     }
 
     /**
-     * Returns {@code config} with its creation defaults, each raised to the longest retention of any broker. A broker whose
-     * defaults are unknown may be the source of {@code defaultsInEffect}, so those are then kept.
+     * Returns {@code config} with its creation defaults, each raised to the longest retention of any broker. A broker
+     * whose defaults are unknown may be the source of {@code defaultsInEffect}, so those are then kept.
      */
     TopicConfig raiseRetention(TopicConfig config, Map<String, String> defaultsInEffect) {
         Map<String, String> raised = new TreeMap<>(config.getCreationDefaults());

@@ -2,15 +2,15 @@ package io.runflat.controller.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.runflat.controller.log.MetadataWriter;
-import io.runflat.controller.protocol.AlterCredentialsRequest;
-import io.runflat.controller.protocol.AlterQuotasRequest;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.CreateAclsRequest;
-import io.runflat.controller.protocol.DeleteAclsRequest;
-import io.runflat.controller.protocol.Outcome;
+import io.runflat.control.log.MetadataWriter;
+import io.runflat.control.protocol.AlterCredentialsRequest;
+import io.runflat.control.protocol.AlterQuotasRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.CreateAclsRequest;
+import io.runflat.control.protocol.DeleteAclsRequest;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.controller.validation.ClusterCapacity;
-import io.runflat.controller.validation.RefusalException;
+import io.runflat.controller.validation.RejectionException;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.SecurityState;
 import io.runflat.metadata.security.Acl;
@@ -41,7 +41,7 @@ public final class SecurityControl {
     }
 
     public Outcome.Response createAcls(CreateAclsRequest request, ClusterCapacity capacity) {
-        return RefusalException.collectOutcomes(request.acls(), acl -> {
+        return RejectionException.collectOutcomes(request.acls(), acl -> {
             checkLength("The resource name", acl.pattern().name(), MAX_RESOURCE_NAME_BYTES);
             checkLength("The principal", acl.principal(), MAX_CLIENT_NAME_BYTES);
             reserveElement("ACLs", state.getAcls(), acl, ClusterCapacity.estimateAcl(acl), capacity);
@@ -55,11 +55,11 @@ public final class SecurityControl {
     public DeleteAclsRequest.Response deleteAcls(DeleteAclsRequest request) {
         long maxFilterCount = MAX_COMPARISON_COUNT / Math.max(state.getAcls().size(), 1);
         if (request.filters().size() > maxFilterCount) {
-            Outcome refusal = new Outcome(
+            Outcome rejection = new Outcome(
                     ControllerError.POLICY_VIOLATION,
                     "The request has " + request.filters().size() + " filters; the limit is " + maxFilterCount);
             return new DeleteAclsRequest.Response(
-                    Collections.nCopies(request.filters().size(), new DeleteAclsRequest.Result(refusal, List.of())));
+                    Collections.nCopies(request.filters().size(), new DeleteAclsRequest.Result(rejection, List.of())));
         }
         writer.advanceVersion();
         List<DeleteAclsRequest.Result> results = new ArrayList<>();
@@ -73,7 +73,7 @@ public final class SecurityControl {
     }
 
     public Outcome.Response alterCredentials(AlterCredentialsRequest request, ClusterCapacity capacity) {
-        return RefusalException.collectOutcomes(request.changesByUser(), changes -> {
+        return RejectionException.collectOutcomes(request.changesByUser(), changes -> {
             for (MetadataRecord.Credential change : changes) {
                 ScramCredential.Key key = change.key();
                 checkLength("The user name", key.user(), MAX_CLIENT_NAME_BYTES);
@@ -85,7 +85,7 @@ public final class SecurityControl {
                             ClusterCapacity.estimateCredential(key),
                             capacity);
                 } else if (!state.getCredentialKeys().contains(key)) {
-                    throw new RefusalException(
+                    throw new RejectionException(
                             ControllerError.RESOURCE_NOT_FOUND,
                             "User " + key.user() + " has no " + key.mechanism().getSaslName() + " credential");
                 }
@@ -113,7 +113,7 @@ public final class SecurityControl {
     }
 
     public Outcome.Response alterQuotas(AlterQuotasRequest request, ClusterCapacity capacity) {
-        return RefusalException.collectOutcomes(request.changesByEntity(), changes -> {
+        return RejectionException.collectOutcomes(request.changesByEntity(), changes -> {
             for (MetadataRecord.Quota change : changes) {
                 checkLength("The user name", change.key().user().name(), MAX_CLIENT_NAME_BYTES);
                 checkLength("The client ID", change.key().clientId().name(), MAX_RESOURCE_NAME_BYTES);
@@ -135,7 +135,7 @@ public final class SecurityControl {
     private static void checkLength(String description, String text, int maxBytes) {
         int byteCount = text.getBytes(UTF_8).length;
         if (byteCount > maxBytes) {
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.INVALID_REQUEST,
                     description + " has " + byteCount + " bytes; the limit is " + maxBytes);
         }
@@ -147,7 +147,7 @@ public final class SecurityControl {
             return;
         }
         if (elements.size() >= MAX_ELEMENT_COUNT) {
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.POLICY_VIOLATION,
                     "The cluster has reached the limit of " + MAX_ELEMENT_COUNT + " " + description);
         }

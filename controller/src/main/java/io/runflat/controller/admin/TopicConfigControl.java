@@ -1,20 +1,20 @@
 package io.runflat.controller.admin;
 
-import static io.runflat.controller.protocol.ControllerError.INVALID_CONFIG;
+import static io.runflat.control.protocol.ControllerError.INVALID_CONFIG;
 
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
-import io.runflat.controller.log.MetadataWriter;
+import io.runflat.control.log.MetadataWriter;
+import io.runflat.control.protocol.AlterTopicConfigsRequest;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Change;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Operation;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.controller.partition.PartitionChange;
 import io.runflat.controller.partition.PartitionControl;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.Outcome;
 import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.controller.validation.EpochChecks;
-import io.runflat.controller.validation.RefusalException;
+import io.runflat.controller.validation.RejectionException;
 import io.runflat.controller.validation.TopicValidation;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
@@ -62,10 +62,10 @@ public final class TopicConfigControl {
     public Outcome.Response alterConfigs(AlterTopicConfigsRequest request, ClusterCapacity capacity) {
         BrokerDefaults defaults = BrokerDefaults.collectDefaults(writer.getState());
         Set<TopicId> changedIds = new HashSet<>();
-        return RefusalException.collectOutcomes(request.topics(), alteration -> {
+        return RejectionException.collectOutcomes(request.topics(), alteration -> {
             TopicState topic = EpochChecks.requireTopic(writer.getState(), alteration.topicId());
             if (!changedIds.add(topic.getId())) {
-                throw new RefusalException(
+                throw new RejectionException(
                         ControllerError.INVALID_REQUEST, "Topic " + topic.getName() + " is changed twice");
             }
             TopicConfig current = topic.getConfig();
@@ -100,12 +100,12 @@ public final class TopicConfigControl {
         for (Change change : alteration.changes()) {
             String value = change.value();
             if (!changedNames.add(change.name())) {
-                throw new RefusalException(ControllerError.INVALID_REQUEST, change.name() + " is changed twice");
+                throw new RejectionException(ControllerError.INVALID_REQUEST, change.name() + " is changed twice");
             } else if (change.operation() == Operation.DELETE) {
                 overrides.remove(change.name());
                 restoreDefault(creationDefaults, change.name(), defaults);
             } else if (value == null) {
-                throw new RefusalException(
+                throw new RejectionException(
                         INVALID_CONFIG, change.operation() + " of " + change.name() + " has no value");
             } else {
                 overrides.put(
@@ -128,7 +128,7 @@ public final class TopicConfigControl {
     private static String editList(TopicConfig current, Change change, String value) {
         TopicSetting setting = TopicSetting.findByName(change.name());
         if (setting == null || setting.getType() != TopicSetting.Type.LIST) {
-            throw new RefusalException(
+            throw new RejectionException(
                     INVALID_CONFIG,
                     "Cannot " + change.operation() + ": " + change.name() + " is not a supported list setting");
         }
@@ -140,7 +140,7 @@ public final class TopicConfigControl {
         }
         String list = String.join(",", elements);
         if (change.operation() == Operation.APPEND && list.length() > MAX_VALUE_LENGTH) {
-            throw new RefusalException(
+            throw new RejectionException(
                     INVALID_CONFIG,
                     "Cannot append: " + change.name() + " would have " + list.length() + " characters; the limit is "
                             + MAX_VALUE_LENGTH);

@@ -1,23 +1,22 @@
 package io.runflat.controller.admin;
 
-import static io.runflat.controller.protocol.CreateTopicsRequest.USE_DEFAULT;
+import static io.runflat.control.protocol.CreateTopicsRequest.USE_DEFAULT;
 
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
-import io.runflat.controller.log.MetadataWriter;
+import io.runflat.control.log.MetadataWriter;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.CreatePartitionsRequest;
+import io.runflat.control.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.CreateTopicsRequest.CreatedTopic;
+import io.runflat.control.protocol.DeleteTopicsRequest;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.controller.partition.PartitionControl;
 import io.runflat.controller.partition.Reassignments;
-import io.runflat.controller.placement.ReplicaPlacer;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.CreatePartitionsRequest;
-import io.runflat.controller.protocol.CreateTopicsRequest;
-import io.runflat.controller.protocol.CreateTopicsRequest.CreatedTopic;
-import io.runflat.controller.protocol.DeleteTopicsRequest;
-import io.runflat.controller.protocol.Outcome;
 import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.controller.validation.EpochChecks;
-import io.runflat.controller.validation.RefusalException;
+import io.runflat.controller.validation.RejectionException;
 import io.runflat.controller.validation.TopicValidation;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
@@ -27,6 +26,7 @@ import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicCreation;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicState;
+import io.runflat.placement.ReplicaPlacer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -74,8 +74,8 @@ public final class TopicControl {
             try {
                 results.add(
                         new CreateTopicsRequest.Result(Outcome.SUCCESS, createTopic(request, topic, placer, capacity)));
-            } catch (RefusalException refusal) {
-                results.add(new CreateTopicsRequest.Result(refusal.getOutcome(), null));
+            } catch (RejectionException rejection) {
+                results.add(new CreateTopicsRequest.Result(rejection.getOutcome(), null));
             }
         }
         return new CreateTopicsRequest.Response(results);
@@ -87,7 +87,7 @@ public final class TopicControl {
             ReplicaPlacer placer,
             ClusterCapacity capacity) {
         if (request.topics().size() > TopicValidation.MAX_TOPICS_PER_REQUEST) {
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.POLICY_VIOLATION,
                     "The request has " + request.topics().size() + " topics; the limit is "
                             + TopicValidation.MAX_TOPICS_PER_REQUEST);
@@ -129,7 +129,7 @@ public final class TopicControl {
                     assignments);
         }
         if (topic.partitionCount() != USE_DEFAULT || topic.replicationFactor() != USE_DEFAULT) {
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.INVALID_REQUEST,
                     "With replica assignments, the partition count and the replication factor must be -1");
         }
@@ -143,7 +143,7 @@ public final class TopicControl {
         } else if (layout.assignments().size() == layout.partitionCount()) {
             TopicValidation.checkAssignments(state, layout.assignments(), layout.replicationFactor());
         } else {
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.INVALID_REPLICA_ASSIGNMENT,
                     "The request adds " + layout.partitionCount() + " partitions but has "
                             + layout.assignments().size() + " assignments");
@@ -179,12 +179,12 @@ public final class TopicControl {
 
     public Outcome.Response createPartitions(CreatePartitionsRequest request, ClusterCapacity capacity) {
         ReplicaPlacer placer = new ReplicaPlacer(state, placementWidth);
-        return RefusalException.collectOutcomes(request.topics(), extension -> {
+        return RejectionException.collectOutcomes(request.topics(), extension -> {
             TopicState topic = EpochChecks.requireTopic(state, extension.topicId());
             TopicValidation.checkNotInternal(topic, "add partitions to");
             int currentCount = topic.getPartitions().size();
             if (extension.partitionCount() <= currentCount) {
-                throw new RefusalException(
+                throw new RejectionException(
                         ControllerError.INVALID_PARTITIONS,
                         "Topic " + topic.getName() + " has " + currentCount + " partitions; the requested count "
                                 + extension.partitionCount() + " is not higher");
@@ -205,7 +205,8 @@ public final class TopicControl {
     public Supplier<Outcome.@Nullable Response> deleteTopics(DeleteTopicsRequest request) {
         List<TopicId> topicIds = request.topicIds();
         Map<TopicId, String> deletedNames = new HashMap<>();
-        List<Outcome> outcomes = RefusalException.collectOutcomes(topicIds, id -> deletedNames.put(id, deleteTopic(id)))
+        List<Outcome> outcomes = RejectionException.collectOutcomes(
+                        topicIds, id -> deletedNames.put(id, deleteTopic(id)))
                 .outcomes();
         return () -> deletedNames.values().stream().anyMatch(tombstones::isReleaseExpected)
                 ? null
@@ -217,7 +218,10 @@ public final class TopicControl {
                         .toList());
     }
 
-    /** Returns the name. Clients track leader epochs by topic name and ignore lower ones, so a successor must start above this topic. */
+    /**
+     * Returns the name. Clients track leader epochs by topic name and ignore lower ones, so a successor must start
+     * above this topic.
+     */
     private String deleteTopic(TopicId topicId) {
         TopicState topic = EpochChecks.requireTopic(state, topicId);
         TopicValidation.checkNotInternal(topic, "delete");

@@ -1,11 +1,11 @@
 package io.runflat.controller.admin;
 
 import io.runflat.common.CodeProbes;
+import io.runflat.control.log.MetadataWriter;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.controller.broker.BrokerControl;
-import io.runflat.controller.log.MetadataWriter;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.Outcome;
-import io.runflat.controller.validation.RefusalException;
+import io.runflat.controller.validation.RejectionException;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Reserves the name of a deleted topic while a broker may still serve that topic, so that no client takes its records
  * for those of a successor. The response to the deletion waits for the same condition.
  *
- * <p>A leader needs no controller while its whole ISR follows it. So a deletion is in effect only once one member of each
- * ISR has applied it, has restarted or was unregistered, and the leader's evidence of that member has expired, as has
- * each lease that a controller granted before the deletion.
+ * <p>A leader needs no controller while its whole ISR follows it. So a deletion is in effect only once one member of
+ * each ISR has applied it, has restarted or was unregistered, and the leader's evidence of that member has expired, as
+ * has each lease that a controller granted before the deletion.
  */
 public final class TopicTombstones {
     /** Exceeds the time for which a follower's response confirms a leadership. */
@@ -80,7 +80,7 @@ public final class TopicTombstones {
         Tombstone tombstone = tombstones.get(name);
         if (tombstone != null) {
             CodeProbes.recordHit("controller.topic_name_reserved");
-            throw new RefusalException(ControllerError.BROKER_NOT_AVAILABLE, describeReservation(tombstone));
+            throw new RejectionException(ControllerError.BROKER_NOT_AVAILABLE, describeReservation(tombstone));
         }
     }
 
@@ -151,7 +151,7 @@ public final class TopicTombstones {
         return isr.stream().anyMatch(brokerId -> getAppliedVersion(brokerId) >= tombstone.version);
     }
 
-    /** A refused probe is no proof that a broker has ended, because a firewall or a route can cause one. */
+    /** A rejected probe is no proof that a broker has ended, because a firewall or a route can cause one. */
     private long getAppliedVersion(int brokerId) {
         return state.findBroker(brokerId) == null
                 ? Long.MAX_VALUE

@@ -3,11 +3,11 @@ package io.runflat.controller.broker;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.log.MetadataWriter;
+import io.runflat.control.log.MetadataWriter;
+import io.runflat.control.protocol.DescribeQuorumRequest;
+import io.runflat.control.protocol.DirectoryStatus;
+import io.runflat.control.protocol.Heartbeat;
 import io.runflat.controller.partition.PartitionControl;
-import io.runflat.controller.protocol.DescribeQuorumRequest;
-import io.runflat.controller.protocol.DirectoryStatus;
-import io.runflat.controller.protocol.Heartbeat;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
@@ -28,7 +28,7 @@ public final class BrokerControl {
     private static final Logger LOG = LoggerFactory.getLogger(BrokerControl.class);
 
     /** Covers a crash whose connection reset went unnoticed, such as one before this term. */
-    private static final long PROBE_SILENCE_MS = 500;
+    private static final long PROBE_IDLE_TIME_MS = 500;
 
     private static final long MAX_START_MS = 1_000;
     private static final long NORMAL_GAP_MS = 300;
@@ -78,9 +78,11 @@ public final class BrokerControl {
         return getSession(brokerId).isUnresponsive();
     }
 
-    /** Returns whether a lease that is at least {@code minAgeMs} old may still be valid. Fencing does not end a lease. */
+    /**
+     * Returns whether a lease that is at least {@code minAgeMs} old may still be valid. Fencing does not end a lease.
+     */
     public boolean mayHoldLease(int brokerId, long minAgeMs) {
-        return Math.max(minAgeMs, getSession(brokerId).getSilenceMs()) < sessionTimeoutMs;
+        return Math.max(minAgeMs, getSession(brokerId).getIdleTimeMs()) < sessionTimeoutMs;
     }
 
     public boolean hasUnresponsiveBroker() {
@@ -111,7 +113,8 @@ public final class BrokerControl {
 
     /**
      * Returns whether the heartbeat has renewed the session, so that the broker may get a lease. That of a broker with
-     * stalled metadata has not: the broker would miss its elections, so its session must expire as if it were silent.
+     * stalled metadata has not: the broker would miss its elections, so its session must expire as if it were
+     * unresponsive.
      *
      * @param knownVersion the highest metadata version that the broker has received
      */
@@ -179,16 +182,16 @@ public final class BrokerControl {
         });
         long timeoutMs = computeSessionTimeoutMs();
         sessions.forEach((brokerId, session) -> {
-            long silenceMs = session.getSilenceMs();
-            if (!session.isExpired() && silenceMs >= timeoutMs) {
+            long idleTimeMs = session.getIdleTimeMs();
+            if (!session.isExpired() && idleTimeMs >= timeoutMs) {
                 CodeProbes.recordHit("controller.fenced_by_timeout");
                 expireSession(
                         brokerId,
                         session.isMetadataStalled()
                                 ? "it stays at metadata version " + session.getAppliedVersion()
                                         + ", while other brokers have applied version " + expectedVersion
-                                : "it sent no heartbeat for " + silenceMs + " ms");
-            } else if (silenceMs >= PROBE_SILENCE_MS && silenceMs - elapsedMs < PROBE_SILENCE_MS) {
+                                : "it sent no heartbeat for " + idleTimeMs + " ms");
+            } else if (idleTimeMs >= PROBE_IDLE_TIME_MS && idleTimeMs - elapsedMs < PROBE_IDLE_TIME_MS) {
                 probeBroker(brokerId);
             }
         });
@@ -203,8 +206,8 @@ public final class BrokerControl {
     }
 
     /**
-     * Extends the timeout by twice the excess gap of the lower quartile of the live brokers. When three quarters of them
-     * are late, the cause is the network or this controller, and fencing would only remove leaders that work.
+     * Extends the timeout by twice the excess gap of the lower quartile of the live brokers. When three quarters of
+     * them are late, the cause is the network or this controller, and fencing would only remove leaders that work.
      */
     private long computeSessionTimeoutMs() {
         long[] gapsMs = sessions.values().stream()
@@ -217,8 +220,8 @@ public final class BrokerControl {
     }
 
     /**
-     * Returns the metadata version that half of the unfenced brokers have applied. If fewer have applied a change,
-     * the cause is the network or this controller.
+     * Returns the metadata version that half of the unfenced brokers have applied. If fewer have applied a change, the
+     * cause is the network or this controller.
      */
     private long computeExpectedVersion() {
         long[] versions = state.getBrokers().stream()
@@ -292,7 +295,9 @@ public final class BrokerControl {
                 registration.topicDefaults()));
     }
 
-    /** A deletion is answered without the fenced brokers, so they must apply it before clients are sent to them again. */
+    /**
+     * A deletion is answered without the fenced brokers, so they must apply it before clients are sent to them again.
+     */
     public void requireWrittenVersionForUnfencing() {
         sessions.values().forEach(session -> session.setRequiredVersion(writer.getWrittenVersion()));
     }
@@ -316,7 +321,7 @@ public final class BrokerControl {
     public List<DescribeQuorumRequest.BrokerSession> describeSessions() {
         List<DescribeQuorumRequest.BrokerSession> descriptions = new ArrayList<>();
         sessions.forEach((brokerId, session) -> descriptions.add(new DescribeQuorumRequest.BrokerSession(
-                brokerId, state.getBroker(brokerId).fenced(), session.getAppliedVersion(), session.getSilenceMs())));
+                brokerId, state.getBroker(brokerId).fenced(), session.getAppliedVersion(), session.getIdleTimeMs())));
         return descriptions;
     }
 

@@ -2,7 +2,7 @@ package io.runflat.controller.broker;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
-import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.control.protocol.ControllerServices;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Looks for evidence that a broker's process has ended: its port refuses or resets a connection, or another incarnation
+ * Looks for evidence that a broker's process has ended: its port rejects or resets a connection, or another incarnation
  * answers there. A paused or unreachable broker gives no evidence, and is left to the session timeout.
  *
- * <p>The evidence is enough to fence a broker, but it is no proof: a firewall or a route can refuse and reset too.
+ * <p>The evidence is enough to fence a broker, but it is no proof: a firewall or a route can reject and reset too.
  */
 public final class BrokerProber {
 

@@ -3,14 +3,14 @@ package io.runflat.controller.broker;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
-import io.runflat.controller.log.MetadataWriter;
+import io.runflat.control.log.MetadataWriter;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.DirectoryStatus;
+import io.runflat.control.protocol.Outcome;
+import io.runflat.control.protocol.RegisterBrokerRequest;
+import io.runflat.control.protocol.RegisterBrokerRequest.Response;
+import io.runflat.control.protocol.UnregisterBrokerRequest;
 import io.runflat.controller.partition.PartitionControl;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.DirectoryStatus;
-import io.runflat.controller.protocol.Outcome;
-import io.runflat.controller.protocol.RegisterBrokerRequest;
-import io.runflat.controller.protocol.RegisterBrokerRequest.Response;
-import io.runflat.controller.protocol.UnregisterBrokerRequest;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataRecord;
@@ -72,9 +72,9 @@ public final class BrokerRegistrations {
         }
         if (previous != null && !brokers.getSession(request.brokerId()).isExpired()) {
             brokers.probeBroker(request.brokerId());
-            // A silent predecessor is no duplicate: its session ends, however long the session timeout is.
+            // An unresponsive predecessor is no duplicate: its session ends, however long the session timeout is.
             return request.createErrorResponse(
-                    brokers.getSession(request.brokerId()).getSilenceMs() >= MAX_HEARTBEAT_GAP_MS
+                    brokers.getSession(request.brokerId()).getIdleTimeMs() >= MAX_HEARTBEAT_GAP_MS
                             ? ControllerError.THROTTLING_QUOTA_EXCEEDED
                             : ControllerError.DUPLICATE_BROKER_REGISTRATION);
         }

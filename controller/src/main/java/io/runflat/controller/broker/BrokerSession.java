@@ -2,9 +2,9 @@ package io.runflat.controller.broker;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
-import io.runflat.controller.protocol.DirectoryStatus;
-import io.runflat.controller.protocol.HealthReport;
-import io.runflat.controller.protocol.Heartbeat;
+import io.runflat.control.protocol.DirectoryStatus;
+import io.runflat.control.protocol.HealthReport;
+import io.runflat.control.protocol.Heartbeat;
 import io.runflat.metadata.BrokerInfo;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +17,7 @@ public final class BrokerSession {
     private static final double PEAK_GAP_DECAY = 0.95;
 
     /** One and a half heartbeat intervals. */
-    private static final long UNRESPONSIVE_SILENCE_MS = 300;
+    private static final long UNRESPONSIVE_IDLE_TIME_MS = 300;
 
     /** The default {@code request.timeout.ms} of the Java producer. */
     private static final long CLIENT_REQUEST_TIMEOUT_MS = 30_000;
@@ -33,14 +33,14 @@ public final class BrokerSession {
     private final Map<DirectoryId, ProgressTimer> durableSequences = new HashMap<>();
     private final ProgressTimer receivedVersion = new ProgressTimer();
     private final ProgressTimer appliedVersion = new ProgressTimer();
-    /** Whether the broker was already fenced when this controller became active, and has been silent since. */
+    /** Whether the broker was already fenced when this controller became active, and has been unresponsive since. */
     private boolean absent;
 
     private final ImpairmentHistory impairmentHistory = new ImpairmentHistory();
     private @Nullable HealthReport healthReport;
     private boolean expired;
     private boolean processEnded;
-    private long silenceMs;
+    private long idleTimeMs;
     private long peakGapMs;
     private long liveMs;
     private long requiredVersion;
@@ -60,8 +60,8 @@ public final class BrokerSession {
     }
 
     void recordHeartbeat(Heartbeat.BrokerStatus status) {
-        peakGapMs = Math.max(expired ? 0 : silenceMs, (long) (peakGapMs * PEAK_GAP_DECAY));
-        silenceMs = 0;
+        peakGapMs = Math.max(expired ? 0 : idleTimeMs, (long) (peakGapMs * PEAK_GAP_DECAY));
+        idleTimeMs = 0;
         expired = false;
         absent = false;
         healthReport = status.health();
@@ -69,7 +69,7 @@ public final class BrokerSession {
     }
 
     void advanceTime(long elapsedMs) {
-        silenceMs += elapsedMs;
+        idleTimeMs += elapsedMs;
         liveMs = expired ? 0 : liveMs + elapsedMs;
     }
 
@@ -80,7 +80,7 @@ public final class BrokerSession {
      * @param expectedVersion the metadata version that other brokers have applied
      */
     void advanceStallTimers(long elapsedMs, BrokerInfo broker, long expectedVersion) {
-        long observedMs = silenceMs < UNRESPONSIVE_SILENCE_MS ? elapsedMs : 0;
+        long observedMs = idleTimeMs < UNRESPONSIVE_IDLE_TIME_MS ? elapsedMs : 0;
         receivedVersion.advanceTime(observedMs, !broker.fenced() && receivedVersion.getValue() < expectedVersion);
         appliedVersion.advanceTime(observedMs, !broker.fenced() && appliedVersion.getValue() < expectedVersion);
         for (BrokerInfo.Directory directory : broker.directories()) {
@@ -124,26 +124,29 @@ public final class BrokerSession {
         processEnded = true;
     }
 
-    /** Returns whether a probe was refused or reset, or was answered by another process. */
+    /** Returns whether a probe was rejected or reset, or was answered by another process. */
     boolean hasProcessEnded() {
         return processEnded;
     }
 
-    /** Returns whether the broker is silent although its sockets may be open, so that clients may still wait for it. */
+    /**
+     * Returns whether the broker is unresponsive although its sockets may be open, so that clients may still wait for
+     * it.
+     */
     boolean isUnresponsive() {
         return !absent
                 && !processEnded
-                && silenceMs >= UNRESPONSIVE_SILENCE_MS
-                && silenceMs < CLIENT_REQUEST_TIMEOUT_MS;
+                && idleTimeMs >= UNRESPONSIVE_IDLE_TIME_MS
+                && idleTimeMs < CLIENT_REQUEST_TIMEOUT_MS;
     }
 
-    long getSilenceMs() {
-        return silenceMs;
+    long getIdleTimeMs() {
+        return idleTimeMs;
     }
 
     /** The longest recent time without a heartbeat, the current one included. */
     long getLongestGapMs() {
-        return Math.max(silenceMs, peakGapMs);
+        return Math.max(idleTimeMs, peakGapMs);
     }
 
     /** The time since the session was created or was last expired. */

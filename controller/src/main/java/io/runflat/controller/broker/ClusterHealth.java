@@ -1,7 +1,7 @@
 package io.runflat.controller.broker;
 
-import io.runflat.controller.protocol.HealthReport;
-import io.runflat.controller.protocol.HealthReport.Delay;
+import io.runflat.control.protocol.HealthReport;
+import io.runflat.control.protocol.HealthReport.Delay;
 import io.runflat.metadata.Impairment;
 import java.util.Collection;
 import java.util.HashMap;
@@ -30,8 +30,8 @@ final class ClusterHealth {
 
     /**
      * @param delayMs orders outliers by severity
-     * @param isConclusive whether the delay also stands out from the others' maxima. A delay that all brokers share begins
-     *     and ends at different times in their reports, and a shared packet loss recurs on some links first.
+     * @param isConclusive whether the delay also stands out from the others' maxima. A delay that all brokers share
+     *     begins and ends at different times in their reports, and a shared packet loss recurs on some links first.
      */
     record Outlier(int brokerId, Impairment impairment, int delayMs, boolean isConclusive, String description) {}
 
@@ -55,7 +55,10 @@ final class ClusterHealth {
     private final Delay usualLinkDelay;
     private @Nullable ClusterHealth probeHealth;
 
-    /** An outlier's sustained delay exceeds the usual one by its {@code getMinDelayMs}, or its peaks do by three times that. */
+    /**
+     * An outlier's sustained delay exceeds the usual one by its {@code getMinDelayMs}, or its peaks do by three times
+     * that.
+     */
     ClusterHealth(SortedMap<Integer, HealthReport> reports, IntUnaryOperator getMinDelayMs) {
         this.reports = reports;
         this.getMinDelayMs = getMinDelayMs;
@@ -116,7 +119,9 @@ final class ClusterHealth {
                         && Boolean.TRUE.equals(entry.getValue().longTransfer()));
     }
 
-    /** Returns whether the others can take the outlier's load, or its delay is as high as their overload would cause. */
+    /**
+     * Returns whether the others can take the outlier's load, or its delay is as high as their overload would cause.
+     */
     boolean isDemotionUseful(Outlier outlier) {
         double otherPercent = reports.entrySet().stream()
                 .filter(entry -> entry.getKey() != outlier.brokerId())

@@ -4,10 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
-import io.runflat.controller.log.MetadataWriter;
-import io.runflat.controller.protocol.ControllerServices;
-import io.runflat.controller.protocol.ControllerStatus;
-import io.runflat.controller.protocol.Heartbeat;
+import io.runflat.control.log.MetadataWriter;
+import io.runflat.control.protocol.ControllerServices;
+import io.runflat.control.protocol.ControllerStatus;
+import io.runflat.control.protocol.Heartbeat;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * Raises the cluster version once every controller and registered broker supports the latest one.
  *
  * <p>A round connects to one node after the other and reads the negotiated protocol version. It ends at the first node
- * that is older or unreachable. Registrations cannot carry this information, because a controller of version 1 drops the
- * components that it does not know.
+ * that is older or unreachable. Registrations cannot carry this information, because a controller of version 1 drops
+ * the components that it does not know.
  */
 public final class ClusterVersionControl {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterVersionControl.class);
@@ -146,7 +146,7 @@ public final class ClusterVersionControl {
 
         @Override
         public void onMessage(ByteBuf message) {
-            if (isAnswerFrom(remainingNodes.element(), message)) {
+            if (isReplyFrom(remainingNodes.element(), message)) {
                 remainingNodes.remove();
                 probeNextNode();
             } else {
@@ -155,7 +155,7 @@ public final class ClusterVersionControl {
         }
 
         /** Another node may have taken over the address. */
-        private boolean isAnswerFrom(Node node, ByteBuf message) {
+        private boolean isReplyFrom(Node node, ByteBuf message) {
             if (node.serviceName().equals(ControllerServices.HEARTBEATS)) {
                 return Objects.equals(ControllerStatus.CODEC.decode(message).nodeId(), node.nodeId());
             }

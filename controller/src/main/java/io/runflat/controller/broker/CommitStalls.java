@@ -2,7 +2,7 @@ package io.runflat.controller.broker;
 
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.protocol.HealthReport;
+import io.runflat.control.protocol.HealthReport;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
@@ -16,9 +16,9 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
 /**
- * Finds the partitions that cannot commit although they have a leader and enough writable ISR members. An ISR never shrinks
- * below {@code min.insync.replicas}, so the metadata does not show them. A leader reports a stall of any cause, but only
- * after an append. For an idle partition, the stall follows from its members' links and disks.
+ * Finds the partitions that cannot commit although they have a leader and enough writable ISR members. An ISR never
+ * shrinks below {@code min.insync.replicas}, so the metadata does not show them. A leader reports a stall of any cause,
+ * but only after an append. For an idle partition, the stall follows from its members' links and disks.
  */
 final class CommitStalls {
     private final MetadataState state;

@@ -1,6 +1,6 @@
 package io.runflat.controller.broker;
 
-import io.runflat.controller.protocol.HealthReport;
+import io.runflat.control.protocol.HealthReport;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -11,10 +11,13 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 
 /**
- * Which of the brokers whose heartbeats arrive reach each other, and the controller with large messages. A link is broken if either end says so.
+ * Which of the brokers whose heartbeats arrive reach each other, and the controller with large messages. A link is
+ * broken if either end says so.
  */
 final class Connectivity {
-    /** Covers the replacement of a half-open connection. By then, every broker with the same fault reports a probe age. */
+    /**
+     * Covers the replacement of a half-open connection. By then, every broker with the same fault reports a probe age.
+     */
     private static final long CONTROLLER_PROBE_TIMEOUT_MS = 3_000;
 
     private final Map<Integer, Long> controllerProbeAgesMs = new HashMap<>();
@@ -51,8 +54,8 @@ final class Connectivity {
     }
 
     /**
-     * Returns whether the broker's large messages do not reach this controller, while those of half of the brokers do. If
-     * fewer do, the cause is the network or this controller.
+     * Returns whether the broker's large messages do not reach this controller, while those of half of the brokers do.
+     * If fewer do, the cause is the network or this controller.
      */
     boolean hasLostController(int brokerId) {
         return controllerProbeAgesMs.getOrDefault(brokerId, 0L) >= CONTROLLER_PROBE_TIMEOUT_MS

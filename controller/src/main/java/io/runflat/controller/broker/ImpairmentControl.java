@@ -1,8 +1,8 @@
 package io.runflat.controller.broker;
 
 import io.runflat.common.CodeProbes;
+import io.runflat.control.protocol.HealthReport;
 import io.runflat.controller.broker.ClusterHealth.Outlier;
-import io.runflat.controller.protocol.HealthReport;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.Impairment;
 import io.runflat.metadata.MetadataState;
@@ -103,7 +103,9 @@ final class ImpairmentControl {
         }
     }
 
-    /** Demotes the broker that has lost the most peers. Of the two ends of one link, it prefers one that is slow anyway. */
+    /**
+     * Demotes the broker that has lost the most peers. Of the two ends of one link, it prefers one that is slow anyway.
+     */
     private void demoteUnreachableBroker(List<BrokerInfo> brokers, Connectivity connectivity) {
         brokers.stream()
                 .filter(broker -> !isUnreachable(broker.id()))

@@ -1,21 +1,21 @@
 package io.runflat.controller.broker;
 
-import io.runflat.common.RelapseBackoff;
+import io.runflat.common.FlappingBackoff;
 import io.runflat.metadata.Impairment;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The timers of one broker's impairment. A slow broker can look healthy only because its load was taken away, so its
- * healthy period is longer than that of an unreachable one, and each relapse doubles it.
+ * healthy period is longer than that of an unreachable one, and each flapping doubles it.
  */
 final class ImpairmentHistory {
     private static final long SLOW_HEALTHY_PERIOD_MS = 20_000;
     private static final long UNREACHABLE_HEALTHY_PERIOD_MS = 3_000;
     private static final long EARLY_HEALTHY_PERIOD_MS = 3_000;
     private static final int MAX_BACKOFF_FACTOR = 32;
-    private static final long RELAPSE_WINDOW_MS = 60_000;
+    private static final long FLAPPING_WINDOW_MS = 60_000;
 
-    private final RelapseBackoff backoff = new RelapseBackoff(MAX_BACKOFF_FACTOR, RELAPSE_WINDOW_MS);
+    private final FlappingBackoff backoff = new FlappingBackoff(MAX_BACKOFF_FACTOR, FLAPPING_WINDOW_MS);
     private long timeMs;
     private long healthyMs;
     private long lostPeersMs;
@@ -41,12 +41,14 @@ final class ImpairmentHistory {
         return healthyMs >= backoff.scalePeriodMs(periodMs);
     }
 
-    /** The backoff does not apply if {@code unreachable} is set, because writes fail until the next broker is demoted. */
+    /**
+     * The backoff does not apply if {@code unreachable} is set, because writes fail until the next broker is demoted.
+     */
     boolean mayRecoverEarly(boolean unreachable) {
         return healthyMs >= (unreachable ? EARLY_HEALTHY_PERIOD_MS : backoff.scalePeriodMs(EARLY_HEALTHY_PERIOD_MS));
     }
 
-    /** {@code previous} is the broker's impairment until now. A change of the cause is no relapse. */
+    /** {@code previous} is the broker's impairment until now. A change of the cause is no flapping. */
     void recordDemotion(@Nullable Impairment previous) {
         wasSlow = previous != null;
         if (previous == null) {

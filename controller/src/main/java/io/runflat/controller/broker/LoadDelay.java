@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Recognizes a delay that producers cause on whichever broker leads their partitions. After a demotion it reappears on another
- * broker, where a further demotion would only move it again. If it shows in the probes too, it may be a second fault, so it must
- * have left the demoted broker and followed its partitions, and is accepted for a limited time.
+ * Recognizes a delay that producers cause on whichever broker leads their partitions. After a demotion it reappears on
+ * another broker, where a further demotion would only move it again. If it shows in the probes too, it may be a second
+ * fault, so it must have left the demoted broker and followed its partitions, and is accepted for a limited time.
  */
 final class LoadDelay {
     /** Covers a handover and the time until the next leader's delay is sustained. */
@@ -27,7 +27,9 @@ final class LoadDelay {
     /** What the last demoted broker led, if its network delayed the probes. */
     private final List<PartitionId> movedPartitionIds = new ArrayList<>();
 
-    /** For each broker to which that delay has moved, {@link #demotionAgeMs} when it last led one of these partitions. */
+    /**
+     * For each broker to which that delay has moved, {@link #demotionAgeMs} when it last led one of these partitions.
+     */
     private final Map<Integer, Long> lastLeadershipMs = new TreeMap<>();
 
     private int demotedBrokerId;

@@ -3,8 +3,9 @@ package io.runflat.controller.broker;
 import io.runflat.controller.broker.ClusterHealth.Outlier;
 
 /**
- * Recognizes a delay that the transfer of a large batch causes on whichever broker leads its partition. Each demotion restarts
- * that transfer. The first one shows whether the broker's link was at fault: if so, the next leader has no long transfer.
+ * Recognizes a delay that the transfer of a large batch causes on whichever broker leads its partition. Each demotion
+ * restarts that transfer. The first one shows whether the broker's link was at fault: if so, the next leader has no
+ * long transfer.
  */
 final class TransferDelay {
     /** The Java producer's default delivery timeout. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A log that has answered a recovery election.
  *
- * @param markers those of the last epochs that start below the end offset; empty if the answer has none
+ * @param markers those of the last epochs that start below the end offset; empty if the response has none
  * @param precedesLogSearch whether the log has not followed the winner of a running or completed log search
  */
 record Candidate(
@@ -34,14 +34,14 @@ record Candidate(
     /** Returns the offset up to which the markers show that both logs have the same records, or 0. */
     long findCommonEndOffset(Candidate other) {
         for (EpochMarker marker : markers.reversed()) {
-            if (other.hasMarker(marker)) {
+            if (other.hasEpochMarker(marker)) {
                 return Math.min(findEpochEndOffset(marker.epoch()), other.findEpochEndOffset(marker.epoch()));
             }
         }
         return 0;
     }
 
-    private boolean hasMarker(EpochMarker expected) {
+    private boolean hasEpochMarker(EpochMarker expected) {
         for (EpochMarker marker : markers) {
             if (marker.getPosition().equals(expected.getPosition())) {
                 return marker.matchesId(expected.id());

@@ -1,16 +1,16 @@
 package io.runflat.controller.partition;
 
-import static io.runflat.controller.protocol.ControllerError.INELIGIBLE_REPLICA;
-import static io.runflat.controller.protocol.ControllerError.INVALID_REQUEST;
-import static io.runflat.controller.protocol.ControllerError.NONE;
+import static io.runflat.control.protocol.ControllerError.INELIGIBLE_REPLICA;
+import static io.runflat.control.protocol.ControllerError.INVALID_REQUEST;
+import static io.runflat.control.protocol.ControllerError.NONE;
 import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
-import io.runflat.controller.protocol.AlterPartitionsRequest;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
-import io.runflat.controller.protocol.ControllerError;
+import io.runflat.control.protocol.AlterPartitionsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest.Admission;
+import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.control.protocol.ControllerError;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
@@ -76,7 +76,9 @@ public final class IsrProposals {
         return error;
     }
 
-    /** The ISR has replicas of distinct slots, each new member has one admission, and only {@code CHANGE_ISR} admits. */
+    /**
+     * The ISR has replicas of distinct slots, each new member has one admission, and only {@code CHANGE_ISR} admits.
+     */
     private static boolean isWellFormed(Proposal proposal, PartitionInfo partition) {
         List<Integer> isr = proposal.isr();
         List<Integer> added = isr.stream()

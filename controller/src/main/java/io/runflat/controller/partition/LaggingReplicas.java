@@ -10,8 +10,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Finds the assigned replicas that stay outside the ISR although their broker reports no fault. Unlike {@link
- * ReplicaOutages}, it measures each replica, because short lags of different partitions must not add up. Not in the log.
+ * Finds the assigned replicas that stay outside the ISR although their broker reports no fault. Unlike
+ * {@link ReplicaOutages}, it measures each replica, because short lags of different partitions must not add up. Not in
+ * the log.
  */
 final class LaggingReplicas {
     /** A scan visits every partition. */

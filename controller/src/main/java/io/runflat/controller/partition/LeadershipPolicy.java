@@ -9,8 +9,8 @@ import java.util.List;
 
 /**
  * Fits the leader, the handover and the ISR of a partition to the condition of its replicas. It only picks from the ISR
- * and only removes from it, which is always safe because every ISR member has the log up to the high watermark.
- * An incomplete member can lead, but must fetch its absent ranges before it serves them.
+ * and only removes from it, which is always safe because every ISR member has the log up to the high watermark. An
+ * incomplete member can lead, but must fetch its absent ranges before it serves them.
  */
 final class LeadershipPolicy {
     private final MetadataState state;
@@ -48,7 +48,9 @@ final class LeadershipPolicy {
         return best;
     }
 
-    /** Compares the condition, then completeness, then the preference within the slot: a leader cannot be swapped out. */
+    /**
+     * Compares the condition, then completeness, then the preference within the slot: a leader cannot be swapped out.
+     */
     private boolean isBetterLeader(PartitionChange change, int brokerId, int otherId) {
         ReplicaCondition condition = getCondition(change, brokerId);
         ReplicaCondition otherCondition = getCondition(change, otherId);
@@ -62,7 +64,9 @@ final class LeadershipPolicy {
         return partition.isPreferredMember(brokerId) && !partition.isPreferredMember(otherId);
     }
 
-    /** Removes unhealthy followers, the worst first, while more than the minimum remain. A worse leader does not count. */
+    /**
+     * Removes unhealthy followers, the worst first, while more than the minimum remain. A worse leader does not count.
+     */
     private void shrinkIsr(PartitionChange change) {
         while (change.getIsr().size() > change.getMinInsyncReplicas()) {
             int worst = NO_BROKER;
@@ -95,7 +99,10 @@ final class LeadershipPolicy {
                         == ReplicaCondition.HEALTHY;
     }
 
-    /** Keeps a handover to a healthy replica. Otherwise there is one if a replica is better than the leader or replaces it. */
+    /**
+     * Keeps a handover to a healthy replica. Otherwise there is one if a replica is better than the leader or replaces
+     * it.
+     */
     private void updateHandover(PartitionChange change) {
         if (getCondition(change, change.getHandoverTarget()) != ReplicaCondition.HEALTHY) {
             int best = findBestIsrMember(change);

@@ -1,6 +1,6 @@
 package io.runflat.controller.partition;
 
-import io.runflat.controller.protocol.ReportPositionsRequest.Search;
+import io.runflat.control.protocol.ReportPositionsRequest.Search;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import java.util.HashMap;
@@ -12,8 +12,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Tracks which brokers have reported all logs that they hold of the partitions in a log search. A broker whose registration
- * was lost is pending too, if a registered one knows it or this controller has refused it.
+ * Tracks which brokers have reported all logs that they hold of the partitions in a log search. A broker whose
+ * registration was lost is pending too, if a registered one knows it or this controller has rejected it.
  */
 final class LogSearchProgress {
     private record Progress(long brokerEpoch, int shardCount, Map<Integer, Search> searchesByShard) {}
@@ -21,8 +21,8 @@ final class LogSearchProgress {
     private final MetadataState state;
     private final Map<Integer, Progress> progressByBroker = new HashMap<>();
 
-    /** The unregistered brokers that were refused because they have applied entries that the metadata lacks. */
-    private final Set<Integer> refusedIds = new HashSet<>();
+    /** The unregistered brokers that were rejected because they have applied entries that the metadata lacks. */
+    private final Set<Integer> rejectedIds = new HashSet<>();
 
     /** The metadata version that all shards of each broker have searched, or 0. */
     private final Map<Integer, Long> versionsByBroker = new TreeMap<>();
@@ -46,13 +46,13 @@ final class LogSearchProgress {
                         (previous, _) -> previous.metadataVersion() > search.metadataVersion() ? previous : search);
     }
 
-    void addRefusedBroker(int brokerId) {
-        refusedIds.add(brokerId);
+    void addRejectedBroker(int brokerId) {
+        rejectedIds.add(brokerId);
     }
 
-    /** A refused broker that has registered since then is no longer awaited once it is unregistered. */
+    /** A rejected broker that has registered since then is no longer awaited once it is unregistered. */
     void removeRegisteredBrokers() {
-        refusedIds.removeIf(brokerId -> state.findBroker(brokerId) != null);
+        rejectedIds.removeIf(brokerId -> state.findBroker(brokerId) != null);
     }
 
     /** Call before the other queries, after the brokers or their reports may have changed. */
@@ -60,7 +60,7 @@ final class LogSearchProgress {
         versionsByBroker.clear();
         state.getBrokers().forEach(broker -> versionsByBroker.put(broker.id(), getSearchedVersion(broker)));
         progressByBroker.keySet().retainAll(versionsByBroker.keySet());
-        Stream.concat(refusedIds.stream(), streamKnownBrokerIds())
+        Stream.concat(rejectedIds.stream(), streamKnownBrokerIds())
                 .forEach(brokerId -> versionsByBroker.putIfAbsent(brokerId, 0L));
         lowestVersion = versionsByBroker.values().stream().min(Long::compare).orElse(0L);
     }
@@ -71,7 +71,7 @@ final class LogSearchProgress {
                 .flatMap(search -> search.knownBrokerIds().stream());
     }
 
-    /** Like its answers, a broker's search counts only while that incarnation is able to lead. */
+    /** Like its responses, a broker's search counts only while that incarnation is able to lead. */
     private long getSearchedVersion(BrokerInfo broker) {
         Progress progress = progressByBroker.get(broker.id());
         return progress == null

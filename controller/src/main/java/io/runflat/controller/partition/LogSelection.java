@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Selects the log that keeps the acknowledged records, which is normally the highest one.
  *
- * <p>Controllers that continued from an old disk may have elected an outdated replica, whose epoch then outranks acknowledged
- * records. So a log search prefers a lower log if the higher one adds only epoch markers to their common prefix.
- * The loser keeps its position until it follows the winner, so later elections repeat that comparison.
+ * <p>Controllers that continued from an old disk may have elected an outdated replica, whose epoch then outranks
+ * acknowledged records. So a log search prefers a lower log if the higher one adds only epoch markers to their common
+ * prefix. The loser keeps its position until it follows the winner, so later elections repeat that comparison.
  */
 final class LogSelection {
     /** {@code extension} continues {@code prefix}, but has a lower start offset. */

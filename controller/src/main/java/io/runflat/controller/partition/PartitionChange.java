@@ -64,7 +64,10 @@ public final class PartitionChange {
         return preference;
     }
 
-    /** Returns the replica count before the current reassignment, or a smaller target count once all targets are complete ISR members. */
+    /**
+     * Returns the replica count before the current reassignment, or a smaller target count once all targets are
+     * complete ISR members.
+     */
     int getStableReplicaCount() {
         int originalCount = replicas.size() - substitutes.size() - addingReplicas.size();
         boolean areTargetsInSync =
@@ -235,7 +238,10 @@ public final class PartitionChange {
         epochIncreaseRequired = true;
     }
 
-    /** Forgets which replicas are in sync, and raises the leader and partition epochs by an additional {@code epochMargin}. */
+    /**
+     * Forgets which replicas are in sync, and raises the leader and partition epochs by an additional
+     * {@code epochMargin}.
+     */
     public void startLogSearch(int epochMargin) {
         setIsr(List.of());
         supersededReplicas = List.of();
@@ -243,7 +249,9 @@ public final class PartitionChange {
         logSearchStarted = true;
     }
 
-    /** Adds the brokers that are not replicas yet, with a reassignment that drops them once the others have their log. */
+    /**
+     * Adds the brokers that are not replicas yet, with a reassignment that drops them once the others have their log.
+     */
     void addTemporaryReplicas(List<Integer> brokerIds) {
         List<Integer> addedIds =
                 brokerIds.stream().filter(id -> !replicas.contains(id)).toList();

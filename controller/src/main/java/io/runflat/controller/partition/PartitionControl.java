@@ -5,7 +5,7 @@ import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.log.MetadataWriter;
+import io.runflat.control.log.MetadataWriter;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The only writer of partition records. Every change passes through the {@link LeadershipPolicy}, so each partition
- * conforms to it at every version. Also ends the handovers that a leader does not complete in time, unless it may defer them.
+ * conforms to it at every version. Also ends the handovers that a leader does not complete in time, unless it may defer
+ * them.
  */
 public final class PartitionControl {
     private static final long HANDOVER_TIMEOUT_MS = 300;
@@ -70,9 +71,9 @@ public final class PartitionControl {
     }
 
     /**
-     * Every replica starts intact and in the ISR, since an empty log holds all committed records. A partition that may have
-     * existed in lost metadata starts with a log search instead, while brokers retain such logs. Afterwards, a broker that
-     * still has one moves it to its quarantine.
+     * Every replica starts intact and in the ISR, since an empty log holds all committed records. A partition that may
+     * have existed in lost metadata starts with a log search instead, while brokers retain such logs. Afterwards, a
+     * broker that still has one moves it to its quarantine.
      */
     public void createPartition(PartitionId partitionId, List<Integer> replicas, List<DirectoryId> directories) {
         int minInsyncReplicas = getTopicConfig(partitionId).getMinInsyncReplicas(replicas.size());
@@ -108,7 +109,9 @@ public final class PartitionControl {
         return writer.hasAcceptedLoss();
     }
 
-    /** Topic IDs never repeat, and an accepted loss has set the forced election epoch in each topic that existed then. */
+    /**
+     * Topic IDs never repeat, and an accepted loss has set the forced election epoch in each topic that existed then.
+     */
     private boolean mayRepeatLostPartition(PartitionId partitionId) {
         PartitionInfo first = state.findPartition(new PartitionId(partitionId.topicId(), 0));
         return writer.hasAcceptedLoss() && first != null && first.forcedElectionEpoch() >= 0;
@@ -161,7 +164,10 @@ public final class PartitionControl {
         }
     }
 
-    /** Called after the broker's condition changed. Substitutes come first, so that a stopping replica waits for its own. */
+    /**
+     * Called after the broker's condition changed. Substitutes come first, so that a stopping replica waits for its
+     * own.
+     */
     public void reconcileBroker(int brokerId) {
         substitutes.handleBrokerChange();
         state.forEachPartition((partitionId, partition) -> {
@@ -171,7 +177,9 @@ public final class PartitionControl {
         });
     }
 
-    /** A restarted broker has lost what was only in its memory, so it leaves even an ISR of which it is the last member. */
+    /**
+     * A restarted broker has lost what was only in its memory, so it leaves even an ISR of which it is the last member.
+     */
     public void removeFromAllIsrs(int brokerId) {
         state.forEachPartition((partitionId, partition) -> {
             if (partition.isr().contains(brokerId)) {

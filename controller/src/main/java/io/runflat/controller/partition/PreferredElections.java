@@ -3,11 +3,11 @@ package io.runflat.controller.partition;
 import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 
 import io.runflat.common.PartitionId;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ElectLeadersRequest;
-import io.runflat.controller.protocol.Outcome;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ElectLeadersRequest;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.controller.validation.EpochChecks;
-import io.runflat.controller.validation.RefusalException;
+import io.runflat.controller.validation.RejectionException;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import java.util.HashMap;
@@ -37,7 +37,10 @@ public final class PreferredElections {
     private final PartitionControl partitions;
     private long batchAgeMs;
 
-    /** Rises while a broker is unresponsive and falls otherwise, so that a slow network cannot defer batches indefinitely. */
+    /**
+     * Rises while a broker is unresponsive and falls otherwise, so that a slow network cannot defer batches
+     * indefinitely.
+     */
     private long deferralMs;
 
     /** By broker, since the last batch that had nothing for it. */
@@ -58,9 +61,9 @@ public final class PreferredElections {
     }
 
     /**
-     * Starts no batch while a broker is unresponsive. A handover makes a producer refresh its metadata, from which it also
-     * learns that broker's successors. The Java producer then sends them batches whose predecessors are still in flight,
-     * and after their refusal it sends nothing at all to those successors until the predecessors complete.
+     * Starts no batch while a broker is unresponsive. A handover makes a producer refresh its metadata, from which it
+     * also learns that broker's successors. The Java producer then sends them batches whose predecessors are still in
+     * flight, and after their rejection it sends nothing at all to those successors until the predecessors complete.
      */
     public void advanceTime(long elapsedMs, boolean hasUnresponsiveBroker) {
         batchAgeMs += elapsedMs;
@@ -99,11 +102,11 @@ public final class PreferredElections {
         PartitionInfo partition = EpochChecks.requireElectionTarget(state, target);
         int preferred = partition.replicas().getFirst();
         if (preferred == partition.leader()) {
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.ELECTION_NOT_NEEDED, "Preferred replica " + preferred + " leads");
         }
         if (!isHealthyIsrMember(partition, preferred)) {
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.PREFERRED_LEADER_NOT_AVAILABLE,
                     "Preferred replica " + preferred + " is not a healthy and complete member of the ISR "
                             + partition.isr());

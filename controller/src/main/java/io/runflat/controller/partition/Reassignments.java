@@ -1,13 +1,13 @@
 package io.runflat.controller.partition;
 
 import io.runflat.common.DirectoryId;
-import io.runflat.controller.log.MetadataWriter;
-import io.runflat.controller.protocol.AlterReassignmentsRequest;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.Outcome;
+import io.runflat.control.log.MetadataWriter;
+import io.runflat.control.protocol.AlterReassignmentsRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.controller.validation.EpochChecks;
-import io.runflat.controller.validation.RefusalException;
+import io.runflat.controller.validation.RejectionException;
 import io.runflat.controller.validation.TopicValidation;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
@@ -34,7 +34,7 @@ public final class Reassignments {
     }
 
     public Outcome.Response alterReassignments(AlterReassignmentsRequest request, ClusterCapacity capacity) {
-        return RefusalException.collectOutcomes(
+        return RejectionException.collectOutcomes(
                 request.reassignments(),
                 reassignment -> alterReassignment(reassignment, request.allowReplicationFactorChange(), capacity));
     }
@@ -46,7 +46,7 @@ public final class Reassignments {
         List<Integer> targetReplicas = reassignment.targetReplicas();
         if (targetReplicas == null) {
             if (partition.targetReplicas().isEmpty()) {
-                throw new RefusalException(
+                throw new RejectionException(
                         ControllerError.NO_REASSIGNMENT_IN_PROGRESS, "The partition is not being reassigned");
             }
             targetReplicas = originalReplicas;
@@ -54,7 +54,7 @@ public final class Reassignments {
             TopicValidation.checkReplicas(state, targetReplicas, partition.getAssignedReplicas());
         }
         if (!allowFactorChange && targetReplicas.size() != originalReplicas.size()) {
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.INVALID_REPLICATION_FACTOR,
                     "The reassignment changes the replication factor from " + originalReplicas.size() + " to "
                             + targetReplicas.size() + ", which the request does not allow");

@@ -4,16 +4,16 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ElectLeadersRequest;
+import io.runflat.control.protocol.ElectLeadersRequest.ReplicaPosition;
+import io.runflat.control.protocol.Outcome;
+import io.runflat.control.protocol.ReportPositionsRequest;
+import io.runflat.control.protocol.ReportPositionsRequest.Deletion;
+import io.runflat.control.protocol.ReportPositionsRequest.Reply;
 import io.runflat.controller.partition.LogSelection.MissedDeletion;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ElectLeadersRequest;
-import io.runflat.controller.protocol.ElectLeadersRequest.ReplicaPosition;
-import io.runflat.controller.protocol.Outcome;
-import io.runflat.controller.protocol.ReportPositionsRequest;
-import io.runflat.controller.protocol.ReportPositionsRequest.Answer;
-import io.runflat.controller.protocol.ReportPositionsRequest.Deletion;
 import io.runflat.controller.validation.EpochChecks;
-import io.runflat.controller.validation.RefusalException;
+import io.runflat.controller.validation.RejectionException;
 import io.runflat.metadata.AwaitedReplicas;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
@@ -42,27 +42,28 @@ import org.slf4j.LoggerFactory;
 /**
  * Elects a leader for a partition that has no available ISR member, from the log positions that its replicas report.
  *
- * <p>A committed record is durable on a member of k of the n slots that ever had one admitted. A slot is intact if all its
- * admitted members answer intact. Any n - k + 1 intact slots thus include a replica that holds the record, and the highest
- * position is not below it, even if that log is incomplete. With fewer, only an operator can force an election,
+ * <p>A committed record is durable on a member of k of the n slots that ever had one admitted. A slot is intact if all
+ * its admitted members answer intact. Any n - k + 1 intact slots thus include a replica that holds the record, and the
+ * highest position is not below it, even if that log is incomplete. With fewer, only an operator can force an election,
  * except as follows.
  *
- * <p>A forced election revokes the followers' directories, which can leave fewer than n - k + 1 recorded ones. A revoked
- * replica holds no counted copy, so the answers of all admitted replicas also suffice if the recorded ones are intact.
+ * <p>A forced election revokes the followers' directories, which can leave fewer than n - k + 1 recorded ones. A
+ * revoked replica holds no counted copy, so the responses of all admitted replicas also suffice if the recorded ones
+ * are intact.
  *
- * <p>One intact replica may have lost records unnoticed, by a rollback above its witness or by corruption of its last WAL
- * frame. So the election also waits while all other copies of a record may be on absent replicas.
+ * <p>One intact replica may have lost records unnoticed, by a rollback above its witness or by corruption of its last
+ * WAL frame. So the election also waits while all other copies of a record may be on absent replicas.
  *
- * <p>After an accepted loss of metadata, the recorded replicas may be outdated. A <em>log search</em> then waits for every
- * broker of {@link LogSearchProgress}, counts each log that has a leader epoch, and ends like a forced election, so that no
- * log is deleted.
+ * <p>After an accepted loss of metadata, the recorded replicas may be outdated. A <em>log search</em> then waits for
+ * every broker of {@link LogSearchProgress}, counts each log that has a leader epoch, and ends like a forced election,
+ * so that no log is deleted.
  */
 public final class RecoveryElections {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryElections.class);
 
     /**
-     * A replica that missed a deletion of records differs only in its log start. On a tie, {@link Collections#max} keeps
-     * the first, which is the preferred replica.
+     * A replica that missed a deletion of records differs only in its log start. On a tie, {@link Collections#max}
+     * keeps the first, which is the preferred replica.
      */
     private static final Comparator<Candidate> CANDIDATE_ORDER = Comparator.comparing(Candidate::position)
             .thenComparing(Candidate::intact)
@@ -70,7 +71,7 @@ public final class RecoveryElections {
             .thenComparing(Candidate::complete)
             .thenComparing(Candidate::condition, Comparator.reverseOrder());
 
-    private record Report(long brokerEpoch, Answer answer) {}
+    private record Report(long brokerEpoch, Reply reply) {}
 
     private static final class Election {
         private final int leaderEpoch;
@@ -81,7 +82,7 @@ public final class RecoveryElections {
         /** Outlives their reports, because a second restart overwrites the evidence. */
         private final Set<Integer> brokersWithDiscardedFrame = new HashSet<>();
 
-        /** The time since the election first had enough intact answers, or -1. */
+        /** The time since the election first had enough intact responses, or -1. */
         private long waitedMs = -1;
 
         /** Set while a log search waits for nothing else. */
@@ -120,18 +121,18 @@ public final class RecoveryElections {
             return request.createErrorResponse(ControllerError.STALE_BROKER_EPOCH);
         }
         List<Deletion> deletions = new ArrayList<>();
-        for (Answer answer : request.answers()) {
-            PartitionInfo partition = state.findPartition(answer.partitionId());
+        for (Reply reply : request.replies()) {
+            PartitionInfo partition = state.findPartition(reply.partitionId());
             if (partition == null
                     || !partition.recovering()
-                    || partition.leaderEpoch() != answer.leaderEpoch()
+                    || partition.leaderEpoch() != reply.leaderEpoch()
                     || !(partition.replicas().contains(request.brokerId()) || partition.isSearchingLogs())) {
                 CodeProbes.recordHit("controller.stale_recovery_answer");
                 continue;
             }
-            Election election = getElection(answer.partitionId(), partition);
-            election.reports.put(request.brokerId(), new Report(request.brokerEpoch(), answer));
-            if (Boolean.TRUE.equals(answer.discardedFrame())) {
+            Election election = getElection(reply.partitionId(), partition);
+            election.reports.put(request.brokerId(), new Report(request.brokerEpoch(), reply));
+            if (Boolean.TRUE.equals(reply.discardedFrame())) {
                 election.brokersWithDiscardedFrame.add(request.brokerId());
             }
             // A log search advances with the time, since it also depends on the brokers that have no log.
@@ -140,14 +141,14 @@ public final class RecoveryElections {
                         selectLog(collectCandidates(partition, election)).findMissedDeletion();
                 if (missed != null && missed.extension().brokerId() == request.brokerId()) {
                     deletions.add(new Deletion(
-                            answer.partitionId(),
-                            answer.leaderEpoch(),
-                            answer.directoryId(),
+                            reply.partitionId(),
+                            reply.leaderEpoch(),
+                            reply.directoryId(),
                             missed.prefix().logStartOffset(),
                             missed.prefix().position().offset()));
                 }
-            } else if (advanceElection(answer.partitionId(), election, 0)) {
-                elections.remove(answer.partitionId());
+            } else if (advanceElection(reply.partitionId(), election, 0)) {
+                elections.remove(reply.partitionId());
             }
         }
         if (request.search() != null) {
@@ -157,8 +158,8 @@ public final class RecoveryElections {
     }
 
     /** A broker that has applied entries which the metadata lacks may hold a newer log than any registered one. */
-    public void addRefusedBroker(int brokerId) {
-        searchProgress.addRefusedBroker(brokerId);
+    public void addRejectedBroker(int brokerId) {
+        searchProgress.addRejectedBroker(brokerId);
     }
 
     /** Returns the brokers for which a log search waits. The result has no meaning while no partition is in one. */
@@ -237,9 +238,9 @@ public final class RecoveryElections {
     /** No timeout applies, since one absent broker may hold any number of acknowledged records. */
     private boolean advanceSearch(
             PartitionId partitionId, PartitionInfo partition, Election election, List<Candidate> candidates) {
-        boolean hasAllAnswers = searchProgress.isComplete(election.metadataVersion) && hasQuorum(partition, candidates);
-        election.awaitedDeletion = hasAllAnswers ? selectLog(candidates).findMissedDeletion() : null;
-        if (hasAllAnswers && election.awaitedDeletion == null) {
+        boolean hasAllReplies = searchProgress.isComplete(election.metadataVersion) && hasQuorum(partition, candidates);
+        election.awaitedDeletion = hasAllReplies ? selectLog(candidates).findMissedDeletion() : null;
+        if (hasAllReplies && election.awaitedDeletion == null) {
             partitions.writeChange(partitionId, createElection(partition, candidates, /* isForced= */ true));
             return true;
         }
@@ -306,39 +307,41 @@ public final class RecoveryElections {
         }
     }
 
-    /** An answer counts only while its incarnation is registered and able to lead. */
+    /** A response counts only while its incarnation is registered and able to lead. */
     private List<Candidate> collectCandidates(PartitionInfo partition, Election election) {
         List<Candidate> candidates = new ArrayList<>();
         for (int brokerId : listAskedBrokers(partition, election)) {
             Report report = election.reports.get(brokerId);
             BrokerInfo broker = state.findBroker(brokerId);
             if (report != null && broker != null && report.brokerEpoch() == broker.epoch()) {
-                Answer answer = report.answer();
-                ReplicaCondition condition = ReplicaCondition.evaluateReplica(broker, answer.directoryId());
-                boolean intact = isIntact(partition, brokerId, answer);
+                Reply reply = report.reply();
+                ReplicaCondition condition = ReplicaCondition.evaluateReplica(broker, reply.directoryId());
+                boolean intact = isIntact(partition, brokerId, reply);
                 if (condition.isBetterThan(ReplicaCondition.SHUTTING_DOWN)) {
                     candidates.add(new Candidate(
                             brokerId,
-                            answer.directoryId(),
-                            answer.position(),
-                            Objects.requireNonNullElse(answer.logStartOffset(), 0L),
-                            !Boolean.TRUE.equals(answer.incomplete()),
+                            reply.directoryId(),
+                            reply.position(),
+                            Objects.requireNonNullElse(reply.logStartOffset(), 0L),
+                            !Boolean.TRUE.equals(reply.incomplete()),
                             intact,
                             condition,
-                            answer.missingRanges(),
-                            Objects.requireNonNullElse(answer.waitedMs(), 0L),
-                            Objects.requireNonNullElse(answer.markers(), List.of()),
-                            partition.isSearchingLogs() || (!intact && precedesCompletedSearch(partition, answer))));
+                            reply.missingRanges(),
+                            Objects.requireNonNullElse(reply.waitedMs(), 0L),
+                            Objects.requireNonNullElse(reply.markers(), List.of()),
+                            partition.isSearchingLogs() || (!intact && precedesCompletedSearch(partition, reply))));
                 }
             }
         }
         return candidates;
     }
 
-    /** The epoch of a search's winner exceeds that of every log by more than {@link PartitionChange#LOST_EPOCH_MARGIN}. */
-    private boolean precedesCompletedSearch(PartitionInfo partition, Answer answer) {
+    /**
+     * The epoch of a search's winner exceeds that of every log by more than {@link PartitionChange#LOST_EPOCH_MARGIN}.
+     */
+    private boolean precedesCompletedSearch(PartitionInfo partition, Reply reply) {
         return partitions.hasAcceptedLoss()
-                && partition.forcedElectionEpoch() - answer.position().epoch() > PartitionChange.LOST_EPOCH_MARGIN;
+                && partition.forcedElectionEpoch() - reply.position().epoch() > PartitionChange.LOST_EPOCH_MARGIN;
     }
 
     private static List<Integer> listAskedBrokers(PartitionInfo partition, Election election) {
@@ -350,10 +353,10 @@ public final class RecoveryElections {
     }
 
     /** A lost decision may have deleted the log in its recorded directory, or admitted any other directory. */
-    private static boolean isIntact(PartitionInfo partition, int brokerId, Answer answer) {
+    private static boolean isIntact(PartitionInfo partition, int brokerId, Reply reply) {
         return partition.isSearchingLogs()
-                ? !answer.position().equals(LogPosition.EMPTY)
-                : answer.directoryId().equals(partition.getDirectoryId(brokerId));
+                ? !reply.position().equals(LogPosition.EMPTY)
+                : reply.directoryId().equals(partition.getDirectoryId(brokerId));
     }
 
     private static boolean hasRecordedDirectory(PartitionInfo partition, int brokerId) {
@@ -362,9 +365,9 @@ public final class RecoveryElections {
     }
 
     /**
-     * With enough intact answers, only an intact replica wins. Any other may hold its log in memory alone, or may have
-     * deleted it since it answered, and the election would record its directory as a durable copy. In a log search,
-     * every log was read from its disk and is retained.
+     * With enough intact responses, only an intact replica wins. Any other may hold its log in memory alone, or may
+     * have deleted it since it answered, and the election would record its directory as a durable copy. In a log
+     * search, every log was read from its disk and is retained.
      */
     private static Candidate chooseWinner(PartitionInfo partition, List<Candidate> candidates) {
         if (partition.isSearchingLogs() || !hasQuorum(partition, candidates)) {
@@ -387,12 +390,12 @@ public final class RecoveryElections {
      * prefers an intact one. Any other may have records that an intact replica has lost unnoticed.
      */
     private static boolean hasAllCopies(PartitionInfo partition, List<Candidate> candidates) {
-        List<Integer> answeredIds = candidates.stream()
+        List<Integer> respondedIds = candidates.stream()
                 .filter(candidate -> candidate.intact() || !hasRecordedDirectory(partition, candidate.brokerId()))
                 .map(Candidate::brokerId)
                 .toList();
-        return !answeredIds.isEmpty()
-                && groupAdmittedReplicasBySlot(partition).stream().allMatch(answeredIds::containsAll)
+        return !respondedIds.isEmpty()
+                && groupAdmittedReplicasBySlot(partition).stream().allMatch(respondedIds::containsAll)
                 && selectLog(candidates).getWinner().intact();
     }
 
@@ -417,8 +420,8 @@ public final class RecoveryElections {
     }
 
     /**
-     * A log search with too few logs waits, because lost disks may have held the others, and the IDs of further brokers. A
-     * lost entry may have completed or canceled a reassignment, which leaves fewer slots.
+     * A log search with too few logs waits, because lost disks may have held the others, and the IDs of further
+     * brokers. A lost entry may have completed or canceled a reassignment, which leaves fewer slots.
      */
     private static int getRequiredIntactCount(PartitionInfo partition) {
         if (partition.isSearchingLogs()) {
@@ -471,7 +474,8 @@ public final class RecoveryElections {
     public ElectLeadersRequest.Result forceElection(ElectLeadersRequest.Target target, boolean dryRun) {
         PartitionInfo partition = EpochChecks.requireElectionTarget(state, target);
         if (!partition.recovering()) {
-            throw new RefusalException(ControllerError.ELECTION_NOT_NEEDED, "Broker " + partition.leader() + " leads");
+            throw new RejectionException(
+                    ControllerError.ELECTION_NOT_NEEDED, "Broker " + partition.leader() + " leads");
         }
         Election election = getElection(target.partitionId(), partition);
         searchProgress.updateVersions();
@@ -480,10 +484,10 @@ public final class RecoveryElections {
                 .map(brokerId -> describeReplica(brokerId, candidates))
                 .toList();
         if (candidates.isEmpty()) {
-            Outcome refusal = new Outcome(
+            Outcome rejection = new Outcome(
                     ControllerError.ELIGIBLE_LEADERS_NOT_AVAILABLE,
                     "None of the replicas " + partition.replicas() + " has reported its position");
-            return new ElectLeadersRequest.Result(refusal, PartitionInfo.NO_BROKER, false, positions);
+            return new ElectLeadersRequest.Result(rejection, PartitionInfo.NO_BROKER, false, positions);
         }
         Candidate winner = chooseWinner(partition, candidates);
         String message = describeLoss(partition, election, winner, candidates);

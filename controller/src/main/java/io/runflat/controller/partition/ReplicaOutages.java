@@ -1,7 +1,7 @@
 package io.runflat.controller.partition;
 
 import io.runflat.common.DirectoryId;
-import io.runflat.common.RelapseBackoff;
+import io.runflat.common.FlappingBackoff;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.ReplicaCondition;
@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * again. Not in the log: a new active controller starts these timers at zero, which only delays decisions.
  */
 final class ReplicaOutages {
-    /** A failure within this time after the replicas took their slots back is a relapse. */
-    private static final long RELAPSE_WINDOW_MS = 60_000;
+    /** A failure within this time after the replicas took their slots back is flapping. */
+    private static final long FLAPPING_WINDOW_MS = 60_000;
 
     private static final int MAX_BACKOFF_FACTOR = 16;
 
@@ -27,7 +27,7 @@ final class ReplicaOutages {
     private record Location(int brokerId, DirectoryId directoryId) {}
 
     final class Outage {
-        private final RelapseBackoff backoff = new RelapseBackoff(MAX_BACKOFF_FACTOR, RELAPSE_WINDOW_MS);
+        private final FlappingBackoff backoff = new FlappingBackoff(MAX_BACKOFF_FACTOR, FLAPPING_WINDOW_MS);
         private ReplicaCondition condition;
         /** Whether the last fault was a degraded directory or a demotion, whose healthy period already doubles. */
         private boolean hasOwnBackoff;
@@ -114,7 +114,7 @@ final class ReplicaOutages {
             outage.unusedMs += elapsedMs;
             outage.recoveredMs += outage.condition.needsSubstitute() ? 0 : elapsedMs;
             BrokerInfo broker = state.findBroker(entry.getKey().brokerId());
-            if (broker == null || outage.unusedMs > RELAPSE_WINDOW_MS) {
+            if (broker == null || outage.unusedMs > FLAPPING_WINDOW_MS) {
                 return true;
             }
             outage.updateCondition(

@@ -5,13 +5,13 @@ import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
 import io.runflat.controller.partition.ReplicaOutages.Outage;
-import io.runflat.controller.placement.SubstitutePlacer;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.Substitute.Role;
+import io.runflat.placement.SubstitutePlacer;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -25,9 +25,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Assigns and retires substitutes during one pass over the partitions.
  *
- * <p>A slot's <em>owner</em> is its permanent substitute, or else its assigned replica. A temporary substitute covers the
- * owner's outage, and a permanent one succeeds an owner that is past the grace period. No decision here affects safety:
- * only the leader changes the ISR or releases a replica that was ever admitted.
+ * <p>A slot's <em>owner</em> is its permanent substitute, or else its assigned replica. A temporary substitute covers
+ * the owner's outage, and a permanent one succeeds an owner that is past the grace period. No decision here affects
+ * safety: only the leader changes the ISR or releases a replica that was ever admitted.
  */
 final class SubstitutePolicy {
     private static final Logger LOG = LoggerFactory.getLogger(SubstitutePolicy.class);
@@ -50,7 +50,9 @@ final class SubstitutePolicy {
 
     private final Set<Integer> replacedBrokerIds = new HashSet<>();
 
-    /** The replaced brokers that count toward the limit. A finished copy may wait for the replacement of another slot. */
+    /**
+     * The replaced brokers that count toward the limit. A finished copy may wait for the replacement of another slot.
+     */
     private final Set<Integer> copiedBrokerIds = new HashSet<>();
 
     /** {@code partitions} includes every partition that has a substitute or may need one. */
@@ -118,9 +120,9 @@ final class SubstitutePolicy {
     }
 
     /**
-     * Without a spare broker, reassigns a slot that has no available member to a surplus replica of the same partition: a
-     * substitute whose release needs this slot or, after the grace period, a replica that a reassignment drops. Neither
-     * can become the slot's substitute, since two copies of a record would then be in one slot.
+     * Without a spare broker, reassigns a slot that has no available member to a surplus replica of the same partition:
+     * a substitute whose release needs this slot or, after the grace period, a replica that a reassignment drops.
+     * Neither can become the slot's substitute, since two copies of a record would then be in one slot.
      */
     private boolean reassignLostSlot(PartitionChange change, int slot) {
         PartitionInfo partition = change.getCurrent();
@@ -197,7 +199,10 @@ final class SubstitutePolicy {
         return copiedBrokerIds.contains(slot) || copiedBrokerIds.size() < brokerLimit;
     }
 
-    /** Continues if the original returns empty, because copying to many substitutes is faster than copying to one broker. */
+    /**
+     * Continues if the original returns empty, because copying to many substitutes is faster than copying to one
+     * broker.
+     */
     private boolean shouldAbandonReplacement(PartitionInfo partition, Substitute permanent, boolean isLagging) {
         int slot = permanent.originalId();
         ReplicaCondition condition = getCondition(partition, permanent.brokerId());
@@ -240,8 +245,10 @@ final class SubstitutePolicy {
                         <= brokerLimit;
     }
 
-    /** A substitute needs a leader in another slot. A slot that a reassignment drops needs none. Below
-     * cluster version 3, a new reassignment drops a replica that was never admitted together with its substitutes. */
+    /**
+     * A substitute needs a leader in another slot. A slot that a reassignment drops needs none. Below cluster version
+     * 3, a new reassignment drops a replica that was never admitted together with its substitutes.
+     */
     private boolean canAddSubstitute(PartitionChange change, int slot) {
         PartitionInfo partition = change.getPrevious();
         return config.enabled()

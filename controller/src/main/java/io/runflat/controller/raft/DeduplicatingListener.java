@@ -1,9 +1,12 @@
 package io.runflat.controller.raft;
 
-import io.runflat.controller.log.MetadataLog;
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.MetadataLog;
+import io.runflat.control.log.MetadataLog.Position;
 
-/** Drops what a restarted member replays, so that the listener's state never regresses, and joins fragments. Owned by the controller's loop. */
+/**
+ * Drops what a restarted member replays, so that the listener's state never regresses, and joins fragments. Owned by
+ * the controller's loop.
+ */
 final class DeduplicatingListener implements MetadataLog.Listener {
     private final MetadataLog.Listener delegate;
     private long deliveredIndex = Position.NONE.index();

@@ -10,7 +10,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
-/** Whole-file operations that survive power loss. A checksummed file is: CRC-32C of the rest, format version, payload. */
+/**
+ * Whole-file operations that survive power loss. A checksummed file is: CRC-32C of the rest, format version, payload.
+ */
 final class DurableFiles {
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_SIZE = 2 * Integer.BYTES;

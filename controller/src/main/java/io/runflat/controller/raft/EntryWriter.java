@@ -32,8 +32,8 @@ final class EntryWriter {
     private long nextCallId;
     private long bytesSinceWait;
 
-    /** Once an entry of a term is refused, no later entry of that term may be appended. */
-    private long refusedTerm;
+    /** Once an entry of a term is rejected, no later entry of that term may be appended. */
+    private long rejectedTerm;
 
     EntryWriter(RaftServer.Division division, FailureReporter failures) {
         this.division = division;
@@ -65,7 +65,7 @@ final class EntryWriter {
     }
 
     private void writeEntry(long term, byte[] entry) throws IOException {
-        if (term <= refusedTerm) {
+        if (term <= rejectedTerm) {
             return;
         }
         CompletableFuture<RaftClientReply> reply = server.submitClientRequestAsync(RaftClientRequest.newBuilder()
@@ -82,10 +82,10 @@ final class EntryWriter {
             // Ratis fails the pending requests when the leadership ends.
             var _ = reply.exceptionally(_ -> null).join();
         }
-        // Ratis appends or refuses before it returns. A later failure means that the leadership has ended.
+        // Ratis appends or rejects before it returns. A later failure means that the leadership has ended.
         if (reply.isDone()
                 && (reply.isCompletedExceptionally() || !reply.resultNow().isSuccess())) {
-            refusedTerm = term;
+            rejectedTerm = term;
             stepDown(
                     term,
                     reply.isCompletedExceptionally()

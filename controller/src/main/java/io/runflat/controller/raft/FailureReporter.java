@@ -29,8 +29,8 @@ final class FailureReporter {
     }
 
     /**
-     * Ratis continues with a term that is not on disk, or without its election thread. The new member writes the term file
-     * first, so a lasting error is fatal there.
+     * Ratis continues with a term that is not on disk, or without its election thread. The new member writes the term
+     * file first, so a lasting error is fatal there.
      */
     void reportTermFileFailure(IOException cause) {
         stopMember(cause, /* isRecoverable= */ true);

@@ -50,7 +50,7 @@ final class FollowerAppender extends LogAppenderBase {
     private final PeerClient client;
     private final SnapshotStore snapshots;
     private final FailureReporter failures;
-    private final QuorumEvidence quorumEvidence;
+    private final QuorumConfirmation quorumConfirmation;
     private final int peerId;
     private final long term;
     private final Semaphore workSignal = new Semaphore(0);
@@ -68,12 +68,12 @@ final class FollowerAppender extends LogAppenderBase {
             PeerClient client,
             SnapshotStore snapshots,
             FailureReporter failures,
-            QuorumEvidence quorumEvidence) {
+            QuorumConfirmation quorumConfirmation) {
         super(division, leader, follower);
         this.client = client;
         this.snapshots = snapshots;
         this.failures = failures;
-        this.quorumEvidence = quorumEvidence;
+        this.quorumConfirmation = quorumConfirmation;
         peerId = RatisIds.toNodeId(follower.getId());
         term = division.getInfo().getCurrentTerm();
     }
@@ -143,7 +143,7 @@ final class FollowerAppender extends LogAppenderBase {
         // Without a previous entry, Ratis's limit is one too high and could commit a conflicting entry.
         request.setLeaderCommit(Math.min(request.getLeaderCommit(), lastIndex));
         getFollower().updateLastRpcSendTime(entries.isEmpty());
-        long sendTimeNanos = quorumEvidence.getTimeNanos();
+        long sendTimeNanos = quorumConfirmation.getTimeNanos();
         AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
                 callFollower(Method.APPEND_ENTRIES, request.build().toByteArray()));
         recordFollowerTerm(reply.getTerm(), sendTimeNanos);
@@ -184,7 +184,7 @@ final class FollowerAppender extends LogAppenderBase {
         SnapshotStore.SnapshotFile file = snapshots.readSnapshotFile();
         RaftRpcRequestProto header = RatisIds.createRequestHeader(getServer().getId(), getFollowerId());
         for (InstallSnapshotRequestProto request : SnapshotChunks.createRequests(header, term, file)) {
-            long sendTimeNanos = quorumEvidence.getTimeNanos();
+            long sendTimeNanos = quorumConfirmation.getTimeNanos();
             InstallSnapshotReplyProto reply =
                     InstallSnapshotReplyProto.parseFrom(callFollower(Method.INSTALL_SNAPSHOT, request.toByteArray()));
             recordFollowerTerm(reply.getTerm(), sendTimeNanos);
@@ -217,7 +217,7 @@ final class FollowerAppender extends LogAppenderBase {
 
     private void checkLiveness() {
         if (livenessCheck.isDone()) {
-            long sendTimeNanos = quorumEvidence.getTimeNanos();
+            long sendTimeNanos = quorumConfirmation.getTimeNanos();
             livenessCheck = client.requestStatus(peerId).thenAccept(status -> {
                 recordFollowerTerm(status.term(), sendTimeNanos);
                 if (status.term() == term) {
@@ -230,7 +230,7 @@ final class FollowerAppender extends LogAppenderBase {
     /** This member may itself have voted in a later term while the request was in flight. */
     private void recordFollowerTerm(long followerTerm, long sendTimeNanos) {
         if (followerTerm == term && getServer().getInfo().getCurrentTerm() == term) {
-            quorumEvidence.recordConfirmation(peerId, term, sendTimeNanos);
+            quorumConfirmation.recordConfirmation(peerId, term, sendTimeNanos);
         }
     }
 

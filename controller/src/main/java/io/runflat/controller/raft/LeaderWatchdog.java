@@ -70,7 +70,7 @@ final class LeaderWatchdog {
 
     /**
      * If this member leads, tells the most advanced follower to start an election without a pre-vote. Ratis's own
-     * transfer refuses a leader whose first entry is uncommitted.
+     * transfer rejects a leader whose first entry is uncommitted.
      */
     private CompletableFuture<?> transferLeadership() {
         FollowerInfo successor = findSuccessor().orElse(null);

@@ -1,8 +1,8 @@
 package io.runflat.controller.raft;
 
 import io.runflat.common.EventLoop;
-import io.runflat.controller.log.MetadataLog;
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.MetadataLog;
+import io.runflat.control.log.MetadataLog.Position;
 import java.io.InterruptedIOException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -45,7 +45,10 @@ final class ListenerDispatcher {
         submitEvent(() -> listener.onSnapshot(snapshot.position(), snapshot.state()));
     }
 
-    /** Blocks until the listener has encoded the state at {@code position}, the last delivered entry. Null if the member stops first, is still replaying what the listener got before a restart, or has part of an entry. */
+    /**
+     * Blocks until the listener has encoded the state at {@code position}, the last delivered entry. Null if the member
+     * stops first, is still replaying what the listener got before a restart, or has part of an entry.
+     */
     byte @Nullable [] captureState(Position position) throws InterruptedIOException {
         AtomicReference<byte[]> state = new AtomicReference<>();
         Semaphore completion = new Semaphore(0);

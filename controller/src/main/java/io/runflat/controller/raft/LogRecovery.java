@@ -3,7 +3,7 @@ package io.runflat.controller.raft;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.MetadataLog.Position;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repairs the segment files before Ratis opens them. Ratis either refuses a torn tail or discards everything after any
+ * Repairs the segment files before Ratis opens them. Ratis either rejects a torn tail or discards everything after any
  * damage.
  *
  * <pre>

@@ -1,9 +1,9 @@
 package io.runflat.controller.raft;
 
 import io.runflat.common.MalformedDataException;
-import io.runflat.controller.log.CommittedMetadata;
-import io.runflat.controller.log.LogSummary;
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.CommittedMetadata;
+import io.runflat.control.log.LogSummary;
+import io.runflat.control.log.MetadataLog.Position;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Holds the latest {@link LogSummary} of this member, and refuses peers of another history. Thread-safe. */
+/** Holds the latest {@link LogSummary} of this member, and rejects peers of another history. Thread-safe. */
 final class MemberHistory {
     private static final Logger LOG = LoggerFactory.getLogger(MemberHistory.class);
 
@@ -28,8 +28,8 @@ final class MemberHistory {
     private volatile @Nullable Extension lastExtension;
 
     /**
-     * Replays a recovered log, including its uncommitted tail. Returns null if this release cannot read it; the controller
-     * reports the reason when the entry commits.
+     * Replays a recovered log, including its uncommitted tail. Returns null if this release cannot read it; the
+     * controller reports the reason when the entry commits.
      */
     static @Nullable LogSummary summarizeLog(SnapshotStore snapshots, List<Path> segmentFiles, Position lastPosition)
             throws IOException {
@@ -71,8 +71,8 @@ final class MemberHistory {
 
     /**
      * Returns the summary to compare with a peer's. Raft elects by the term of the last entry, committed or not, so the
-     * summary must reach that term. It must also include the metadata entries before it, or a member that has not applied
-     * them yet would seem to lack them.
+     * summary must reach that term. It must also include the metadata entries before it, or a member that has not
+     * applied them yet would seem to lack them.
      */
     @Nullable
     LogSummary summarizeToEnd(RaftLogView log) {
@@ -83,7 +83,7 @@ final class MemberHistory {
         }
         // A leader may have truncated the recovered tail, so only the applied prefix is known to be in the log.
         LogSummary extended = extendAppliedSummary(log, endPosition);
-        // Until a snapshot is loaded, or during a truncation, entries are missing. That can only refuse a peer.
+        // Until a snapshot is loaded, or during a truncation, entries are missing. That can only reject a peer.
         return extended == null || extended.version() < latest.committedVersion()
                 ? latest.withPosition(endPosition)
                 : extended;

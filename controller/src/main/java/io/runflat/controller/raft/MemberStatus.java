@@ -1,7 +1,7 @@
 package io.runflat.controller.raft;
 
-import io.runflat.controller.log.LogSummary;
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.LogSummary;
+import io.runflat.control.log.MetadataLog.Position;
 import org.jspecify.annotations.Nullable;
 
 /**

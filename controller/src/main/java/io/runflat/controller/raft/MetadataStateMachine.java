@@ -2,7 +2,7 @@ package io.runflat.controller.raft;
 
 import io.runflat.common.Checks;
 import io.runflat.common.MalformedDataException;
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.MetadataLog.Position;
 import io.runflat.controller.raft.SnapshotStore.Snapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;

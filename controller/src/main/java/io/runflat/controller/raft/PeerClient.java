@@ -3,7 +3,7 @@ package io.runflat.controller.raft;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
 import io.runflat.common.ScheduledTask;
-import io.runflat.controller.log.LogSummary;
+import io.runflat.control.log.LogSummary;
 import io.runflat.controller.raft.PeerProtocol.Lane;
 import io.runflat.controller.raft.PeerProtocol.Method;
 import io.runflat.controller.raft.PeerProtocol.Request;

@@ -1,7 +1,7 @@
 package io.runflat.controller.raft;
 
 import io.runflat.common.codec.MessageCodec;
-import io.runflat.controller.log.LogSummary;
+import io.runflat.control.log.LogSummary;
 import org.jspecify.annotations.Nullable;
 
 /** The messages between members. A payload is a Ratis protobuf message or an encoded {@link MemberStatus}. */

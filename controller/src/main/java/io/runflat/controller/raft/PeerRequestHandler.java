@@ -27,8 +27,8 @@ final class PeerRequestHandler {
     private final FailureReporter failures;
 
     /**
-     * Ratis checks a leader's term and then changes the log without holding its monitor. A forced election in between could
-     * make this member a leader whose log the former leader truncates.
+     * Ratis checks a leader's term and then changes the log without holding its monitor. A forced election in between
+     * could make this member a leader whose log the former leader truncates.
      */
     private final Object appendLock = new Object();
 
@@ -115,7 +115,9 @@ final class PeerRequestHandler {
         }
     }
 
-    /** Ratis refuses a request with a {@link RaftException}, and passes on a failed write of the term file unchanged. */
+    /**
+     * Ratis rejects a request with a {@link RaftException}, and passes on a failed write of the term file unchanged.
+     */
     private <T> T callWithTermUpdate(CheckedSupplier<T, IOException> call) throws IOException {
         try {
             return call.get();

@@ -62,7 +62,7 @@ final class PeerServer {
         });
     }
 
-    /** Refuses further requests and waits up to {@code timeoutMs} per lane for those that were accepted. */
+    /** Rejects further requests and waits up to {@code timeoutMs} per lane for those that were accepted. */
     void close(long timeoutMs) throws InterruptedException {
         executors.values().forEach(ExecutorService::shutdown);
         for (ExecutorService executor : executors.values()) {

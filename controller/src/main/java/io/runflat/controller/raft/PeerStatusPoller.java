@@ -54,7 +54,7 @@ final class PeerStatusPoller {
             LOG.warn(
                     "This controller waits to catch up with the quorum; check that the other controllers are running. It started with {}, {}, errors {}",
                     localStatus,
-                    gate.describeEvidence(),
+                    gate.describeConfirmation(),
                     errors.values());
         }
     }

@@ -1,6 +1,6 @@
 package io.runflat.controller.raft;
 
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.MetadataLog.Position;
 import java.util.Comparator;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;

@@ -9,7 +9,8 @@ import java.util.Map;
 /**
  * The static membership of the controller quorum, as seen by the member {@code nodeId}.
  *
- * @param voters the endpoint of each member by node ID, including this one; a live view, in which only the endpoints may change
+ * @param voters the endpoint of each member by node ID, including this one; a live view, in which only the endpoints
+ *     may change
  * @param directory holds this member's log and snapshots
  * @param acceptsLoss whether the operator has accepted a loss of metadata, so that an empty quorum must not form
  */

@@ -3,8 +3,8 @@ package io.runflat.controller.raft;
 import io.runflat.common.Clock;
 import io.runflat.common.EventLoop;
 import io.runflat.common.file.FileSystem;
-import io.runflat.controller.log.LogSummary;
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.LogSummary;
+import io.runflat.control.log.MetadataLog.Position;
 import io.runflat.controller.raft.MemberStatus.StorageState;
 import io.runflat.controller.raft.PeerProtocol.Method;
 import io.runflat.controller.raft.PeerProtocol.Request;
@@ -45,7 +45,7 @@ final class QuorumMember {
     private final PeerStatusPoller poller;
     private final VoteFilter voteFilter = new VoteFilter();
     private final MetadataStateMachine stateMachine;
-    private final QuorumEvidence quorumEvidence;
+    private final QuorumConfirmation quorumConfirmation;
     private final TransportServerRpc rpc;
     private final RatisThreads ratisThreads;
 
@@ -78,8 +78,8 @@ final class QuorumMember {
         peerServer = new PeerServer(config, networkLoop, this::handleRequest);
         poller = new PeerStatusPoller(config.getPeerIds(), client, gate, clock);
         stateMachine = new MetadataStateMachine(directory, dispatcher, failures);
-        quorumEvidence = new QuorumEvidence(clock, config.voters().size());
-        rpc = new TransportServerRpc(client, directory, voteFilter, failures, quorumEvidence);
+        quorumConfirmation = new QuorumConfirmation(clock, config.voters().size());
+        rpc = new TransportServerRpc(client, directory, voteFilter, failures, quorumConfirmation);
         ratisThreads = new RatisThreads(config.nodeId(), failures);
     }
 
@@ -100,8 +100,8 @@ final class QuorumMember {
         return client.getSupportedClusterVersion();
     }
 
-    QuorumEvidence getQuorumEvidence() {
-        return quorumEvidence;
+    QuorumConfirmation getQuorumConfirmation() {
+        return quorumConfirmation;
     }
 
     PeerServer getPeerServer() {

@@ -1,6 +1,6 @@
 package io.runflat.controller.raft;
 
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.MetadataLog.Position;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.runflat.controller.raft;
 
 import io.runflat.common.MalformedDataException;
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.MetadataLog.Position;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;

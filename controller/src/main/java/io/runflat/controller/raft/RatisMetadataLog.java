@@ -3,8 +3,8 @@ package io.runflat.controller.raft;
 import io.runflat.common.Checks;
 import io.runflat.common.EventLoop;
 import io.runflat.common.file.FileSystem;
-import io.runflat.controller.log.LogSummary;
-import io.runflat.controller.log.MetadataLog;
+import io.runflat.control.log.LogSummary;
+import io.runflat.control.log.MetadataLog;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.transport.Transport;
 import java.io.IOException;
@@ -110,7 +110,7 @@ public final class RatisMetadataLog implements MetadataLog {
         QuorumMember currentMember = member;
         return currentMember == null
                 ? Long.MAX_VALUE
-                : currentMember.getQuorumEvidence().getAgeNanos(term);
+                : currentMember.getQuorumConfirmation().getAgeNanos(term);
     }
 
     @Override

@@ -3,7 +3,10 @@ package io.runflat.controller.raft;
 import java.util.Arrays;
 import org.apache.ratis.server.RaftServer;
 
-/** The threads of one Ratis server. Their failures end that member, and the {@link FailureReporter} decides what follows. */
+/**
+ * The threads of one Ratis server. Their failures end that member, and the {@link FailureReporter} decides what
+ * follows.
+ */
 final class RatisThreads extends ThreadGroup {
     private static final String ELECTION_THREAD_NAME = "LeaderElection";
 
@@ -14,7 +17,10 @@ final class RatisThreads extends ThreadGroup {
         this.failures = failures;
     }
 
-    /** After a failed write, Ratis closes its log under these threads. The member is stopping by then, so that is ignored. */
+    /**
+     * After a failed write, Ratis closes its log under these threads. The member is stopping by then, so that is
+     * ignored.
+     */
     @Override
     public void uncaughtException(Thread thread, Throwable error) {
         if (error instanceof VirtualMachineError) {
@@ -25,8 +31,8 @@ final class RatisThreads extends ThreadGroup {
     }
 
     /**
-     * Returns whether {@code division} is a candidate that will never run another election. Ratis only logs a failure to
-     * write the term file, and ends the election thread (RATIS-2645).
+     * Returns whether {@code division} is a candidate that will never run another election. Ratis only logs a failure
+     * to write the term file, and ends the election thread (RATIS-2645).
      */
     boolean hasElectionFailed(RaftServer.Division division) {
         if (!division.getInfo().isCandidate()) {

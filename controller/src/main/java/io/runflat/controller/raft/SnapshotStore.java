@@ -3,7 +3,7 @@ package io.runflat.controller.raft;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.common.file.FileSystem;
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.MetadataLog.Position;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.runflat.controller.raft;
 
-import io.runflat.controller.log.MetadataLog.BrokerReport;
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.MetadataLog.BrokerReport;
+import io.runflat.control.log.MetadataLog.Position;
 import io.runflat.controller.raft.MemberStatus.StorageState;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,12 +16,12 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe; does no I/O and reads no clock. The first row that matches decides:
  *
  * <pre>
- * members that answer   condition                          bounds from         delay
+ * members that response   condition                          bounds from         delay
  * all                   all are empty, none is damaged     statuses            none
  * all                   a majority is intact               statuses            none
  * some                  intact peers meet every quorum     statuses            FALLBACK_DELAY_MS
- * some                  a majority is intact               statuses, brokers   FALLBACK_DELAY_MS after the BrokerEvidence
- * all                   at least one is intact             statuses, brokers   FALLBACK_DELAY_MS after the BrokerEvidence
+ * some                  a majority is intact               statuses, brokers   FALLBACK_DELAY_MS after the BrokerConfirmation
+ * all                   at least one is intact             statuses, brokers   FALLBACK_DELAY_MS after the BrokerConfirmation
  * </pre>
  */
 final class StartupGate {
@@ -39,7 +39,7 @@ final class StartupGate {
      */
     record Bounds(long term, Position position) {}
 
-    private enum Evidence {
+    private enum Confirmation {
         INSUFFICIENT,
         ALL_MEMBERS,
         QUORUM_INTERSECTION,
@@ -52,10 +52,10 @@ final class StartupGate {
     private final Map<Integer, ReceivedStatus> peerStatuses = new TreeMap<>();
     private long highestTerm;
     private Position highestAppliedPosition = Position.NONE;
-    private final BrokerEvidence brokerEvidence = new BrokerEvidence();
-    private String missingEvidence = "";
-    private Evidence evidence = Evidence.INSUFFICIENT;
-    private long evidenceChangeTimeMs;
+    private final BrokerConfirmation brokerConfirmation = new BrokerConfirmation();
+    private String missingConfirmation = "";
+    private Confirmation confirmation = Confirmation.INSUFFICIENT;
+    private long confirmationChangeTimeMs;
     private @Nullable Bounds bounds;
 
     StartupGate(int memberCount) {
@@ -70,7 +70,7 @@ final class StartupGate {
     }
 
     synchronized void addBrokerReport(BrokerReport report) {
-        brokerEvidence.addReport(report);
+        brokerConfirmation.addReport(report);
     }
 
     /**
@@ -84,13 +84,14 @@ final class StartupGate {
         List<MemberStatus> statuses = new ArrayList<>(List.of(localStatus));
         peerStatuses.values().forEach(received -> statuses.add(received.status()));
 
-        Evidence currentEvidence = classifyEvidence(localStatus, statuses);
-        if (currentEvidence != evidence) {
-            evidence = currentEvidence;
-            evidenceChangeTimeMs = nowMs;
+        Confirmation currentConfirmation = classifyConfirmation(localStatus, statuses);
+        if (currentConfirmation != confirmation) {
+            confirmation = currentConfirmation;
+            confirmationChangeTimeMs = nowMs;
         }
-        boolean delayElapsed = evidence == Evidence.ALL_MEMBERS || nowMs - evidenceChangeTimeMs >= FALLBACK_DELAY_MS;
-        if (evidence != Evidence.INSUFFICIENT && delayElapsed) {
+        boolean delayElapsed =
+                confirmation == Confirmation.ALL_MEMBERS || nowMs - confirmationChangeTimeMs >= FALLBACK_DELAY_MS;
+        if (confirmation != Confirmation.INSUFFICIENT && delayElapsed) {
             Bounds derived = deriveBounds(localStatus, statuses);
             bounds = bounds == null
                     ? derived
@@ -99,42 +100,43 @@ final class StartupGate {
         return bounds;
     }
 
-    synchronized String describeEvidence() {
+    synchronized String describeConfirmation() {
         Map<Integer, MemberStatus> statuses = new TreeMap<>();
         peerStatuses.forEach((peerId, received) -> statuses.put(peerId, received.status()));
         return "answering peers " + statuses + ", bounds " + bounds
-                + (evidence == Evidence.INSUFFICIENT ? ", waiting for " + missingEvidence : "");
+                + (confirmation == Confirmation.INSUFFICIENT ? ", waiting for " + missingConfirmation : "");
     }
 
-    private Evidence classifyEvidence(MemberStatus localStatus, List<MemberStatus> statuses) {
+    private Confirmation classifyConfirmation(MemberStatus localStatus, List<MemberStatus> statuses) {
         int majority = memberCount / 2 + 1;
-        boolean allAnswered = statuses.size() == memberCount;
+        boolean allResponded = statuses.size() == memberCount;
         long intactCount = statuses.stream().filter(MemberStatus::isIntact).count();
         long intactPeerCount = intactCount - (localStatus.isIntact() ? 1 : 0);
-        if (allAnswered && (intactCount >= majority || statuses.stream().allMatch(StartupGate::isEmpty))) {
-            return Evidence.ALL_MEMBERS;
+        if (allResponded && (intactCount >= majority || statuses.stream().allMatch(StartupGate::isEmpty))) {
+            return Confirmation.ALL_MEMBERS;
         }
         if (intactPeerCount > memberCount - majority) {
-            return Evidence.QUORUM_INTERSECTION;
+            return Confirmation.QUORUM_INTERSECTION;
         }
         boolean logMaySurvive =
-                intactCount >= majority || (allAnswered && statuses.stream().anyMatch(StartupGate::hasIntactLog));
+                intactCount >= majority || (allResponded && statuses.stream().anyMatch(StartupGate::hasIntactLog));
         String missing = logMaySurvive
-                ? brokerEvidence.findMissingEvidence(findLongestLog(statuses))
+                ? brokerConfirmation.findMissingConfirmation(findLongestLog(statuses))
                 : "more controllers with an intact log of this history";
         if (missing == null) {
-            return Evidence.BROKER_POSITIONS;
+            return Confirmation.BROKER_POSITIONS;
         }
-        missingEvidence = logMaySurvive && !allAnswered ? "the other controllers, or else for " + missing : missing;
-        return Evidence.INSUFFICIENT;
+        missingConfirmation =
+                logMaySurvive && !allResponded ? "the other controllers, or else for " + missing : missing;
+        return Confirmation.INSUFFICIENT;
     }
 
     private Bounds deriveBounds(MemberStatus localStatus, List<MemberStatus> statuses) {
         long term = Math.max(highestTerm, localStatus.term());
         Position position =
                 statuses.stream().map(MemberStatus::lastPosition).reduce(highestAppliedPosition, Positions::getHigher);
-        if (evidence == Evidence.BROKER_POSITIONS) {
-            Position highestBrokerPosition = brokerEvidence.getHighestPosition(findLongestLog(statuses));
+        if (confirmation == Confirmation.BROKER_POSITIONS) {
+            Position highestBrokerPosition = brokerConfirmation.getHighestPosition(findLongestLog(statuses));
             return new Bounds(
                     Math.max(term, highestBrokerPosition.term()) + TERM_MARGIN,
                     Positions.getHigher(position, highestBrokerPosition));

@@ -32,7 +32,7 @@ final class TransportServerRpc implements RaftServerRpc, ServerFactory {
     private final MemberDirectory directory;
     private final VoteFilter voteFilter;
     private final FailureReporter failures;
-    private final QuorumEvidence quorumEvidence;
+    private final QuorumConfirmation quorumConfirmation;
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
 
     TransportServerRpc(
@@ -40,12 +40,12 @@ final class TransportServerRpc implements RaftServerRpc, ServerFactory {
             MemberDirectory directory,
             VoteFilter voteFilter,
             FailureReporter failures,
-            QuorumEvidence quorumEvidence) {
+            QuorumConfirmation quorumConfirmation) {
         this.client = client;
         this.directory = directory;
         this.voteFilter = voteFilter;
         this.failures = failures;
-        this.quorumEvidence = quorumEvidence;
+        this.quorumConfirmation = quorumConfirmation;
     }
 
     /** Returns the followers of this member's latest leadership. */
@@ -57,7 +57,7 @@ final class TransportServerRpc implements RaftServerRpc, ServerFactory {
     public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
         followers.put(follower.getId(), follower);
         return new FollowerAppender(
-                division, leader, follower, client, directory.getSnapshots(), failures, quorumEvidence);
+                division, leader, follower, client, directory.getSnapshots(), failures, quorumConfirmation);
     }
 
     @Override

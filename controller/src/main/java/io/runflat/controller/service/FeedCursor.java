@@ -1,8 +1,8 @@
 package io.runflat.controller.service;
 
-import io.runflat.controller.protocol.ClientMessage;
-import io.runflat.controller.protocol.ControllerMessage;
-import io.runflat.controller.protocol.ControllerMessage.LogItem;
+import io.runflat.control.protocol.ClientMessage;
+import io.runflat.control.protocol.ControllerMessage;
+import io.runflat.control.protocol.ControllerMessage.LogItem;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,9 +2,9 @@ package io.runflat.controller.service;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
-import io.runflat.controller.protocol.ControllerServices;
-import io.runflat.controller.protocol.ControllerStatus;
-import io.runflat.controller.protocol.Heartbeat;
+import io.runflat.control.protocol.ControllerServices;
+import io.runflat.control.protocol.ControllerStatus;
+import io.runflat.control.protocol.Heartbeat;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;

@@ -1,9 +1,9 @@
 package io.runflat.controller.service;
 
 import io.runflat.common.CodeProbes;
-import io.runflat.controller.log.CommittedMetadata;
-import io.runflat.controller.protocol.ClientMessage;
-import io.runflat.controller.protocol.ControllerMessage.LogItem;
+import io.runflat.control.log.CommittedMetadata;
+import io.runflat.control.protocol.ClientMessage;
+import io.runflat.control.protocol.ControllerMessage.LogItem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;

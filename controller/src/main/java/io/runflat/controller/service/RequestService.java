@@ -2,10 +2,10 @@ package io.runflat.controller.service;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
-import io.runflat.controller.protocol.ClientMessage;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerMessage;
-import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.control.protocol.ClientMessage;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerMessage;
+import io.runflat.control.protocol.ControllerServices;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;
@@ -20,12 +20,12 @@ public final class RequestService {
     private final InboundConnections<Client> clients = new InboundConnections<>();
     private final EventLoop loop;
     private final MetadataFeed feed;
-    private final BiConsumer<ClientMessage.Request, Responder> requestHandler;
+    private final BiConsumer<ClientMessage.Request, ControllerResponder> requestHandler;
     private boolean flushScheduled;
     private long nextFlushMs;
 
     public RequestService(
-            EventLoop loop, MetadataFeed feed, BiConsumer<ClientMessage.Request, Responder> requestHandler) {
+            EventLoop loop, MetadataFeed feed, BiConsumer<ClientMessage.Request, ControllerResponder> requestHandler) {
         this.loop = loop;
         this.feed = feed;
         this.requestHandler = requestHandler;
@@ -106,7 +106,7 @@ public final class RequestService {
         }
     }
 
-    private record ClientResponder(Client client, long correlationId) implements Responder {
+    private record ClientResponder(Client client, long correlationId) implements ControllerResponder {
         /** Sends the metadata first, so a subscriber usually has the effect of a request before the response. */
         @Override
         public void sendResponse(byte[] body) {

@@ -2,8 +2,7 @@ package io.runflat.controller.validation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.runflat.controller.placement.BrokerHeap;
-import io.runflat.controller.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerError;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
@@ -12,6 +11,7 @@ import io.runflat.metadata.TopicState;
 import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.QuotaKey;
 import io.runflat.metadata.security.ScramCredential;
+import io.runflat.placement.BrokerHeap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +85,7 @@ public final class ClusterCapacity {
         return estimateSecurityElement(key.user().name() + key.clientId().name());
     }
 
-    /** Refuses partitions that no placement could fit, before the work of placing them. */
+    /** Rejects partitions that no placement could fit, before the work of placing them. */
     public void checkPartitions(int partitionCount, int replicationFactor) {
         checkMetadata(estimatePartitions(partitionCount, replicationFactor));
         long freeCount = 0;
@@ -95,14 +95,14 @@ public final class ClusterCapacity {
         }
         long replicaCount = (long) partitionCount * replicationFactor;
         if (replicaCount > freeCount) {
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.POLICY_VIOLATION,
                     "Cannot add " + replicaCount + " replicas: the brokers have capacity for " + freeCount
                             + " more, at one replica per " + BrokerHeap.HEAP_BYTES_PER_REPLICA + " bytes of heap");
         }
     }
 
-    /** Charges {@code byteCount}, which may be negative, or throws {@link RefusalException}. */
+    /** Charges {@code byteCount}, which may be negative, or throws {@link RejectionException}. */
     public void reserveMetadata(long byteCount) {
         checkMetadata(byteCount);
         metadataBytes += byteCount;
@@ -115,7 +115,7 @@ public final class ClusterCapacity {
         addedCounts.forEach((id, addedCount) -> {
             int currentCount = replicaCounts.getOrDefault(id, 0);
             if (currentCount + addedCount > BrokerHeap.getMaxReplicaCount(state, id)) {
-                throw new RefusalException(
+                throw new RejectionException(
                         ControllerError.POLICY_VIOLATION,
                         "Cannot add " + addedCount + " replicas to broker " + id + ": it has " + currentCount
                                 + ", and its heap of " + BrokerHeap.getHeapBytes(state, id) + " bytes allows "
@@ -133,7 +133,7 @@ public final class ClusterCapacity {
 
     private void checkMetadata(long byteCount) {
         if (byteCount > 0 && metadataBytes + byteCount > maxMetadataBytes) {
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.POLICY_VIOLATION,
                     "Cannot add about " + byteCount + " bytes of metadata: the cluster has " + metadataBytes
                             + ", and its smallest heap allows " + maxMetadataBytes);

@@ -3,12 +3,12 @@ package io.runflat.controller.validation;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
-import io.runflat.controller.protocol.AllocateProducerIdsRequest;
-import io.runflat.controller.protocol.AlterPartitionsRequest;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerRequest;
-import io.runflat.controller.protocol.ElectLeadersRequest;
-import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.control.protocol.AllocateProducerIdsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.ElectLeadersRequest;
+import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
@@ -58,7 +58,7 @@ public final class EpochChecks {
     public static TopicState requireTopic(MetadataState state, TopicId topicId) {
         TopicState topic = state.findTopic(topicId);
         if (topic == null) {
-            throw new RefusalException(ControllerError.UNKNOWN_TOPIC_ID, "No topic has ID " + topicId);
+            throw new RejectionException(ControllerError.UNKNOWN_TOPIC_ID, "No topic has ID " + topicId);
         }
         return topic;
     }
@@ -67,7 +67,7 @@ public final class EpochChecks {
         TopicState topic = requireTopic(state, partitionId.topicId());
         PartitionInfo partition = state.findPartition(partitionId);
         if (partition == null) {
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.UNKNOWN_TOPIC_OR_PARTITION,
                     "Topic " + topic.getName() + " has no partition " + partitionId.index());
         }
@@ -78,7 +78,7 @@ public final class EpochChecks {
         PartitionInfo partition = requirePartition(state, target.partitionId());
         if (target.leaderEpoch() != partition.leaderEpoch()) {
             CodeProbes.recordHit("controller.election_with_stale_leader_epoch");
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.STALE_LEADER_EPOCH,
                     "The election names leader epoch " + target.leaderEpoch() + ", but the partition is in epoch "
                             + partition.leaderEpoch());

@@ -1,11 +1,10 @@
 package io.runflat.controller.validation;
 
-import static io.runflat.controller.protocol.ControllerError.BROKER_NOT_AVAILABLE;
-import static io.runflat.controller.protocol.ControllerError.INVALID_REPLICATION_FACTOR;
-import static io.runflat.controller.protocol.ControllerError.INVALID_REPLICA_ASSIGNMENT;
+import static io.runflat.control.protocol.ControllerError.BROKER_NOT_AVAILABLE;
+import static io.runflat.control.protocol.ControllerError.INVALID_REPLICATION_FACTOR;
+import static io.runflat.control.protocol.ControllerError.INVALID_REPLICA_ASSIGNMENT;
 
-import io.runflat.controller.placement.ReplicaPlacer;
-import io.runflat.controller.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerError;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.CleanupPolicy;
 import io.runflat.metadata.MetadataState;
@@ -14,10 +13,13 @@ import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.TopicNames;
 import io.runflat.metadata.TopicSetting;
 import io.runflat.metadata.TopicState;
+import io.runflat.placement.ReplicaPlacer;
 import java.util.List;
 import java.util.Map;
 
-/** Checks the parts of topic requests, and throws {@link RefusalException}. The limits bound entries and snapshots. */
+/**
+ * Checks the parts of topic requests, and throws {@link RejectionException}. The limits bound entries and snapshots.
+ */
 public final class TopicValidation {
     static final int MAX_PARTITIONS = 200_000;
     static final int MAX_TOPICS = 100_000;
@@ -29,20 +31,20 @@ public final class TopicValidation {
     public static void checkNewTopic(MetadataState state, String name) {
         String violation = TopicNames.findViolation(name);
         if (violation != null) {
-            throw new RefusalException(ControllerError.INVALID_TOPIC_EXCEPTION, violation);
+            throw new RejectionException(ControllerError.INVALID_TOPIC_EXCEPTION, violation);
         }
         if (state.findTopic(name) != null) {
-            throw new RefusalException(ControllerError.TOPIC_ALREADY_EXISTS, "Topic '" + name + "' already exists.");
+            throw new RejectionException(ControllerError.TOPIC_ALREADY_EXISTS, "Topic '" + name + "' already exists.");
         }
         if (state.getTopics().size() >= MAX_TOPICS) {
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.POLICY_VIOLATION, "The cluster has reached its limit of " + MAX_TOPICS + " topics");
         }
     }
 
     public static void checkNotInternal(TopicState topic, String operation) {
         if (topic.getName().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.INVALID_REQUEST,
                     "Cannot " + operation + " internal topic " + topic.getName() + ": groups would lose their offsets");
         }
@@ -52,29 +54,32 @@ public final class TopicValidation {
         try {
             return TopicConfig.create(overrides, brokerDefaults);
         } catch (IllegalArgumentException e) {
-            throw new RefusalException(ControllerError.INVALID_CONFIG, String.valueOf(e.getMessage()));
+            throw new RejectionException(ControllerError.INVALID_CONFIG, String.valueOf(e.getMessage()));
         }
     }
 
     public static void checkCompaction(String topicName, TopicConfig config) {
         if (config.isCompacted() && topicName.equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.INVALID_CONFIG,
                     "Cannot compact internal topic " + topicName + ": its coordinators trim it");
         }
         CleanupPolicy policy = config.getCleanupPolicy();
         if (policy.minLagMs() > policy.maxLagMs()) {
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.INVALID_CONFIG,
                     "min.compaction.lag.ms=" + policy.minLagMs() + " exceeds max.compaction.lag.ms="
                             + policy.maxLagMs());
         }
     }
 
-    /** A controller of an earlier release would refuse every change of a topic that has a setting which it does not know. */
+    /**
+     * A controller of an earlier release would reject every change of a topic that has a setting which it does not
+     * know.
+     */
     public static void checkClusterVersion(MetadataState state, String settingName, String value) {
         if (!TopicSetting.getByName(settingName).isSupported(value, state.getClusterVersion())) {
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.INVALID_CONFIG,
                     settingName + "=" + value + " requires cluster version 2; upgrade all nodes first");
         }
@@ -82,12 +87,12 @@ public final class TopicValidation {
 
     public static void checkAddedPartitionCount(MetadataState state, int addedCount) {
         if (addedCount < 1) {
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.INVALID_PARTITIONS,
                     "The partition count is " + addedCount + "; expected at least 1");
         }
         if (addedCount > MAX_PARTITIONS - state.getPartitionCount()) {
-            throw new RefusalException(
+            throw new RejectionException(
                     ControllerError.POLICY_VIOLATION,
                     "Cannot add " + addedCount + " partitions: the cluster has " + state.getPartitionCount()
                             + " of at most " + MAX_PARTITIONS);
@@ -96,20 +101,20 @@ public final class TopicValidation {
 
     public static void checkReplicationFactor(MetadataState state, int replicationFactor) {
         if (replicationFactor < 1 || replicationFactor > MAX_REPLICATION_FACTOR) {
-            throw new RefusalException(
+            throw new RejectionException(
                     INVALID_REPLICATION_FACTOR,
                     "The replication factor is " + replicationFactor + "; expected 1 to " + MAX_REPLICATION_FACTOR);
         }
         List<BrokerInfo> brokers = ReplicaPlacer.getUncordonedBrokers(state);
         if (replicationFactor > brokers.size()) {
-            throw new RefusalException(
+            throw new RejectionException(
                     INVALID_REPLICATION_FACTOR,
                     "The replication factor is " + replicationFactor + ", but the number of registered brokers is "
                             + brokers.size()
                             + (brokers.size() < state.getBrokers().size() ? " without those that are cordoned" : ""));
         }
         if (brokers.stream().noneMatch(ReplicaPlacer::isAvailable)) {
-            throw new RefusalException(
+            throw new RejectionException(
                     BROKER_NOT_AVAILABLE, "No registered broker is unfenced and has a healthy directory");
         }
     }
@@ -118,13 +123,13 @@ public final class TopicValidation {
         for (List<Integer> replicas : assignments) {
             checkReplicas(state, replicas, List.of());
             if (replicas.size() != replicationFactor) {
-                throw new RefusalException(
+                throw new RejectionException(
                         INVALID_REPLICA_ASSIGNMENT,
                         "Assignment " + replicas + " does not have the topic's replication factor "
                                 + replicationFactor);
             }
             if (replicas.stream().map(state::getBroker).noneMatch(ReplicaPlacer::isAvailable)) {
-                throw new RefusalException(
+                throw new RejectionException(
                         BROKER_NOT_AVAILABLE,
                         "No broker of assignment " + replicas + " is unfenced and has a healthy directory");
             }
@@ -134,21 +139,21 @@ public final class TopicValidation {
     /** A cordoned broker may keep a replica that is among {@code currentReplicas}. */
     public static void checkReplicas(MetadataState state, List<Integer> replicas, List<Integer> currentReplicas) {
         if (replicas.isEmpty() || replicas.size() > MAX_REPLICATION_FACTOR) {
-            throw new RefusalException(
+            throw new RejectionException(
                     INVALID_REPLICA_ASSIGNMENT,
                     "An assignment has " + replicas.size() + " replicas; expected 1 to " + MAX_REPLICATION_FACTOR);
         }
         if (replicas.stream().distinct().count() != replicas.size()) {
-            throw new RefusalException(INVALID_REPLICA_ASSIGNMENT, "Assignment " + replicas + " repeats a broker");
+            throw new RejectionException(INVALID_REPLICA_ASSIGNMENT, "Assignment " + replicas + " repeats a broker");
         }
         for (int brokerId : replicas) {
             if (state.findBroker(brokerId) == null) {
-                throw new RefusalException(
+                throw new RejectionException(
                         INVALID_REPLICA_ASSIGNMENT,
                         "Assignment " + replicas + " names broker " + brokerId + ", which is not registered");
             }
             if (state.getBrokerOverrides().isCordoned(brokerId) && !currentReplicas.contains(brokerId)) {
-                throw new RefusalException(
+                throw new RejectionException(
                         INVALID_REPLICA_ASSIGNMENT,
                         "Assignment " + replicas + " names broker " + brokerId + ", which is cordoned");
             }

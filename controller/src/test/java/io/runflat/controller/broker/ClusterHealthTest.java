@@ -2,8 +2,8 @@ package io.runflat.controller.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.controller.protocol.HealthReport;
-import io.runflat.controller.protocol.HealthReport.Delay;
+import io.runflat.control.protocol.HealthReport;
+import io.runflat.control.protocol.HealthReport.Delay;
 import io.runflat.metadata.BrokerOverrides;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +49,9 @@ class ClusterHealthTest {
                 .isNull();
     }
 
-    /** The first row is a delay of all links that broker 1 reports first, and the next two a packet loss of all links. */
+    /**
+     * The first row is a delay of all links that broker 1 reports first, and the next two a packet loss of all links.
+     */
     @ParameterizedTest
     @CsvSource({
         "150, 150, 150, 150, false",

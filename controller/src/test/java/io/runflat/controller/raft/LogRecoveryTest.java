@@ -7,7 +7,7 @@ import io.runflat.common.MalformedDataException;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
 import io.runflat.common.file.ForwardingFileSystem;
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.MetadataLog.Position;
 import io.runflat.storage.file.LocalFileSystem;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -37,7 +37,7 @@ class LogRecoveryTest {
     }
 
     @Test
-    void refusesACopyOfTheOpenSegmentByName() throws IOException {
+    void rejectsACopyOfTheOpenSegmentByName() throws IOException {
         Files.copy(writeSegment("log_inprogress_0", 0, 1), directory.resolve("log_inprogress_0.bak"));
 
         assertThatThrownBy(() -> recoverLog(-1))

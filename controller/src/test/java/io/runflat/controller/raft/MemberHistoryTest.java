@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import io.runflat.controller.log.CommittedMetadata;
-import io.runflat.controller.log.LogSummary;
-import io.runflat.controller.log.MetadataHistory;
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.CommittedMetadata;
+import io.runflat.control.log.LogSummary;
+import io.runflat.control.log.MetadataHistory;
+import io.runflat.control.log.MetadataLog.Position;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import java.util.ArrayList;
@@ -38,15 +38,15 @@ class MemberHistoryTest {
     };
 
     @Test
-    void refusesItsStatusToAPeerWithACommitThatItsTermLacks() {
+    void rejectsItsStatusToAPeerWithACommitThatItsTermLacks() {
         history.updateAppliedSummary(createSummary(1, 4));
         addRaftEntry(5, 8);
 
-        assertRefused(createSummary(2, 10));
+        assertRejected(createSummary(2, 10));
     }
 
     @Test
-    void answersAPeerWhoseCommitsItHasOrMayStillReceive() {
+    void respondsToAPeerWhoseCommitsItHasOrMayStillReceive() {
         history.updateAppliedSummary(createSummary(1, 4));
         addRaftEntry(5, 8);
 
@@ -55,11 +55,11 @@ class MemberHistoryTest {
     }
 
     @Test
-    void logWithoutMetadataRefusesAPeerWithAnEarlierCommit() {
+    void logWithoutMetadataRejectsAPeerWithAnEarlierCommit() {
         history.updateSummary(new CommittedMetadata().createSummary(Position.NONE, 0, 0));
         addRaftEntry(5, 0);
 
-        assertRefused(createSummary(2, 10));
+        assertRejected(createSummary(2, 10));
     }
 
     @Test
@@ -69,7 +69,7 @@ class MemberHistoryTest {
         addRaftEntry(5, 6);
 
         assertAccepted(createSummary(1, 5));
-        assertRefused(createSummary(1, 6));
+        assertRejected(createSummary(1, 6));
 
         addMetadataEntry(5, 7, 6, List.of());
         assertThat(history.summarizeToEnd(log).version()).isEqualTo(6);
@@ -85,7 +85,7 @@ class MemberHistoryTest {
         entries.clear();
         addMetadataEntry(1, 1, 1, List.of(new MetadataRecord.Formation(FORMATION_ID + 1, "test")));
         addRaftEntry(5, 3);
-        assertRefused(createSummary(1, 1));
+        assertRejected(createSummary(1, 1));
     }
 
     @Test
@@ -96,14 +96,14 @@ class MemberHistoryTest {
         addRaftEntry(5, 5);
 
         assertAccepted(createSummary(1, 4));
-        assertRefused(createSummary(1, 6));
+        assertRejected(createSummary(1, 6));
     }
 
     private void assertAccepted(LogSummary peerSummary) {
         assertThatNoException().isThrownBy(() -> MemberHistory.checkPeer(history.summarizeToEnd(log), peerSummary));
     }
 
-    private void assertRefused(LogSummary peerSummary) {
+    private void assertRejected(LogSummary peerSummary) {
         assertThatIOException()
                 .isThrownBy(() -> MemberHistory.checkPeer(history.summarizeToEnd(log), peerSummary))
                 .withMessageContaining("different histories");

@@ -4,21 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.codec.MessageCodec;
-import io.runflat.controller.protocol.ClientMessage;
-import io.runflat.controller.protocol.ControllerMessage;
-import io.runflat.controller.protocol.ControllerStatus;
-import io.runflat.controller.protocol.CreateTopicsRequest;
-import io.runflat.controller.protocol.DescribeQuorumRequest;
-import io.runflat.controller.protocol.ElectLeadersRequest;
-import io.runflat.controller.protocol.Heartbeat;
-import io.runflat.controller.protocol.RegisterBrokerRequest;
+import io.runflat.control.protocol.ClientMessage;
+import io.runflat.control.protocol.ControllerMessage;
+import io.runflat.control.protocol.ControllerStatus;
+import io.runflat.control.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.DescribeQuorumRequest;
+import io.runflat.control.protocol.ElectLeadersRequest;
+import io.runflat.control.protocol.Heartbeat;
+import io.runflat.control.protocol.RegisterBrokerRequest;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.testkit.fuzz.FuzzMessage;
 import io.runflat.testkit.fuzz.FuzzTest;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Each codec of the controllers either refuses its input as malformed, or decodes a value that it can encode again. */
+/** Each codec of the controllers either rejects its input as malformed, or decodes a value that it can encode again. */
 class MessageCodecFuzzTest extends FuzzTest {
     private static final List<MessageCodec<?>> CODECS = List.of(
             ClientMessage.CODEC,

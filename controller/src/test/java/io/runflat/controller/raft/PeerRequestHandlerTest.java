@@ -110,7 +110,7 @@ class PeerRequestHandlerTest {
     }
 
     @Test
-    void refusesSnapshotWhileEntriesAreQueuedForTheDisk() {
+    void rejectsSnapshotWhileEntriesAreQueuedForTheDisk() {
         nextIndex = 5;
 
         assertThatThrownBy(() -> handler.handleRequest(Method.INSTALL_SNAPSHOT, new byte[0]))

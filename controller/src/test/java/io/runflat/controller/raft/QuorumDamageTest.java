@@ -75,7 +75,7 @@ class QuorumDamageTest {
     }
 
     @Test
-    void onlyMemberRefusesToStartOnCorruptLog() throws Exception {
+    void onlyMemberRejectsToStartOnCorruptLog() throws Exception {
         try (TestQuorum quorum = new TestQuorum(directory, 1)) {
             String entry = commitAndKillAll(quorum).getFirst();
             Path segment = findSegment(quorum, 1, entry);
@@ -89,7 +89,7 @@ class QuorumDamageTest {
     }
 
     @Test
-    void refusesDirectoryOfAnotherQuorumOrProcess() throws Exception {
+    void rejectsDirectoryOfAnotherQuorumOrProcess() throws Exception {
         try (TestQuorum quorum = new TestQuorum(directory, 1)) {
             quorum.startAllMembers();
             quorum.commitEntries(1);

@@ -83,7 +83,7 @@ class QuorumReplicationTest {
     }
 
     @Test
-    void refusesAnOversizedEntryOfVersion1InsteadOfFragmentingIt() throws Exception {
+    void rejectsAnOversizedEntryOfVersion1InsteadOfFragmentingIt() throws Exception {
         try (TestQuorum quorum = new TestQuorum(directory, 1)) {
             quorum.startAllMembers();
             TestMember leader = quorum.waitForLeader();

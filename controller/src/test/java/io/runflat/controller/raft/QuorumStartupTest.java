@@ -4,8 +4,8 @@ import static io.runflat.controller.raft.TestQuorum.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.Endpoint;
-import io.runflat.controller.log.CommittedMetadata;
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.CommittedMetadata;
+import io.runflat.control.log.MetadataLog.Position;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import java.io.IOException;
@@ -231,7 +231,10 @@ class QuorumStartupTest {
         }
     }
 
-    /** Returns a member that has applied {@code entryCount} entries, once all have. The second proves the first committed. */
+    /**
+     * Returns a member that has applied {@code entryCount} entries, once all have. The second proves the first
+     * committed.
+     */
     private static TestMember commitMetadataEntries(TestQuorum quorum, int entryCount) {
         Set<Long> usedTerms = new HashSet<>();
         waitUntil(entryCount + " metadata entries", () -> {

@@ -16,7 +16,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RatisSettingsTest {
-    /** Each term starts a segment. The test holds the log's lock, so that the eviction thread cannot get it before the close. */
+    /**
+     * Each term starts a segment. The test holds the log's lock, so that the eviction thread cannot get it before the
+     * close.
+     */
     @Test
     void logClosesJustAfterItHasStartedASegment(@TempDir Path directory) throws Exception {
         try (RaftStorage storage = RaftStorage.newBuilder()

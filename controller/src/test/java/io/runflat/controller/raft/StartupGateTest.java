@@ -4,10 +4,10 @@ import static io.runflat.controller.raft.StartupGate.FALLBACK_DELAY_MS;
 import static io.runflat.controller.raft.StartupGate.TERM_MARGIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.controller.log.LogSummary;
-import io.runflat.controller.log.MetadataHistory;
-import io.runflat.controller.log.MetadataLog.BrokerReport;
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.LogSummary;
+import io.runflat.control.log.MetadataHistory;
+import io.runflat.control.log.MetadataLog.BrokerReport;
+import io.runflat.control.log.MetadataLog.Position;
 import io.runflat.controller.raft.MemberStatus.StorageState;
 import io.runflat.controller.raft.StartupGate.Bounds;
 import java.util.List;
@@ -25,7 +25,7 @@ class StartupGateTest {
     private long nowMs;
 
     @Test
-    void singleMemberNeedsNoEvidence() {
+    void singleMemberNeedsNoConfirmation() {
         assertThat(new StartupGate(1).computeBounds(EMPTY, 0)).isEqualTo(new Bounds(0, Position.NONE));
         assertThat(new StartupGate(1).computeBounds(createStatus(4, 9), 0)).isEqualTo(createBounds(4, 4, 9));
     }
@@ -78,7 +78,7 @@ class StartupGateTest {
     }
 
     @Test
-    void delayStartsWhenMajorityAnswers() {
+    void delayStartsWhenMajorityResponds() {
         addBrokerPosition(Position.NONE);
         assertThat(pollFor(LONG_WAIT_MS, createStatus(2, 10))).isNull();
         assertThat(pollFor(FALLBACK_DELAY_MS - 200, createStatus(2, 10), createStatus(2, 10)))
@@ -143,7 +143,7 @@ class StartupGateTest {
         gate.addBrokerReport(new BrokerReport(2, FORMATION_ID + 1, 15, Position.NONE));
 
         assertThat(pollFor(LONG_WAIT_MS, member, member)).isNull();
-        assertThat(gate.describeEvidence()).contains("brokers [1, 2] have not reported");
+        assertThat(gate.describeConfirmation()).contains("brokers [1, 2] have not reported");
     }
 
     /** Versions 18 to 20 fenced brokers 1 and 2. Only broker 3 and the stopped member still have them. */
@@ -166,14 +166,14 @@ class StartupGateTest {
     }
 
     @Test
-    void startingBrokerThatIsAheadKeepsTheGateClosedUntilTheNewerLogAnswers() {
+    void startingBrokerThatIsAheadKeepsTheGateClosedUntilTheNewerLogResponds() {
         MemberStatus member = createStatusWithBrokers(17, List.of(1, 2, 3));
         addStartingBroker(1, 20);
         addStartingBroker(2, 17);
         addStartingBroker(3, 15);
 
         assertThat(pollFor(LONG_WAIT_MS, member, member)).isNull();
-        assertThat(gate.describeEvidence()).contains("metadata version 20, which broker 1 has applied");
+        assertThat(gate.describeConfirmation()).contains("metadata version 20, which broker 1 has applied");
         assertThat(pollFor(0, member, member, createStatusWithBrokers(20, List.of(1, 2))))
                 .isEqualTo(createBounds(2, 2, 20));
     }
@@ -205,7 +205,9 @@ class StartupGateTest {
         gate.addBrokerReport(new BrokerReport(1, 0, 0, position));
     }
 
-    /** Reports the statuses every 100 ms, from now until {@code durationMs} has elapsed, and returns the last result. */
+    /**
+     * Reports the statuses every 100 ms, from now until {@code durationMs} has elapsed, and returns the last result.
+     */
     private Bounds pollFor(long durationMs, MemberStatus local, MemberStatus... peers) {
         Bounds bounds = null;
         for (long endMs = nowMs + durationMs; nowMs <= endMs; nowMs += 100) {

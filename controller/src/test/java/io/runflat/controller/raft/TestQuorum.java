@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.runflat.common.Endpoint;
-import io.runflat.controller.log.MetadataLog;
+import io.runflat.control.log.MetadataLog;
 import io.runflat.controller.raft.TestMember.Leadership;
 import io.runflat.transport.netty.NettyEventLoop;
 import io.runflat.transport.netty.SocketListener;

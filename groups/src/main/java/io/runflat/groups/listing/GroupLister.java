@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Runs one {@link ListingBatch} at a time. The requests that arrive meanwhile share the next one, so each result is computed after its
- * request. Thread-safe.
+ * Runs one {@link ListingBatch} at a time. The requests that arrive meanwhile share the next one, so each result is
+ * computed after its request. Thread-safe.
  */
 public final class GroupLister {
     private final ListingBatch.Context context;

@@ -20,8 +20,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Queries the coordinator of each offsets partition for a batch of requests, and follows elections until all have answered. Owned by
- * the first shard's event loop.
+ * Queries the coordinator of each offsets partition for a batch of requests, and follows elections until all have
+ * answered. Owned by the first shard's event loop.
  */
 final class ListingBatch {
     private static final long RETRY_INTERVAL_MS = 20;
@@ -127,8 +127,9 @@ final class ListingBatch {
     }
 
     /**
-     * A broker with a failed link stays in the clients' metadata. It omits a partition whose unreachable coordinator is unchanged,
-     * unless it is a candidate for the next election. If the coordinator has crashed, the candidates still wait for its successor.
+     * A broker with a failed link stays in the clients' metadata. It omits a partition whose unreachable coordinator is
+     * unchanged, unless it is a candidate for the next election. If the coordinator has crashed, the candidates still
+     * wait for its successor.
      */
     private boolean maySkipCoordinator(ClusterImage image, PartitionId partitionId, BrokerInfo leader) {
         BrokerInfo localBroker = image.brokers().get(context.brokerId());

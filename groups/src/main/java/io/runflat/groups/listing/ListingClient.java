@@ -2,7 +2,7 @@ package io.runflat.groups.listing;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
-import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.control.protocol.ControllerServices;
 import io.runflat.groups.listing.ListingQuery.Response;
 import io.runflat.groups.model.GroupError;
 import io.runflat.metadata.BrokerInfo;
@@ -37,7 +37,7 @@ final class ListingClient {
     /** {@code callback} runs at most once, and never inline. A query has no timeout. */
     void sendQuery(BrokerInfo broker, ListingQuery query, Consumer<Response> callback) {
         if (broker.id() == brokerId) {
-            localService.answerQuery(query, callback);
+            localService.respondToQuery(query, callback);
             return;
         }
         PeerConnection peer = connectionsByBroker.get(broker.id());
@@ -49,7 +49,7 @@ final class ListingClient {
         ControllerServices.sendMessage(peer.connection, ListingQuery.CODEC, query);
     }
 
-    /** Closes each connection with an unanswered query, because its peer may have failed without a reset. */
+    /** Closes each connection with a pending query, because its peer may have failed without a reset. */
     void closeUnresponsiveConnections() {
         List.copyOf(connectionsByBroker.values()).stream()
                 .filter(peer -> !peer.callbacksByQuery.isEmpty())

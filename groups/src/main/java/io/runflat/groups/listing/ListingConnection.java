@@ -9,13 +9,16 @@ import io.runflat.replication.Shards;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 
-/** Serves the {@link ListingQuery}s of one peer, and relays those for a coordinator that it cannot reach. Owned by the service's loop. */
+/**
+ * Serves the {@link ListingQuery}s of one peer, and relays those for a coordinator that it cannot reach. Owned by the
+ * service's loop.
+ */
 final class ListingConnection implements ConnectionListener {
     private final Connection connection;
     private final Shards shards;
     private final ListingService service;
 
-    /** Its connections end with {@link #connection}, which the peer closes if a query stays unanswered. */
+    /** Its connections end with {@link #connection}, which the peer closes if a query stays pending. */
     private final ListingClient relayClient;
 
     ListingConnection(Connection connection, Shards shards, ListingService service, ListingClient relayClient) {
@@ -32,7 +35,7 @@ final class ListingConnection implements ConnectionListener {
             throw new MalformedDataException("Negative partition index: " + query);
         }
         if (query.relayTargetId() == null) {
-            service.answerQuery(query, this::sendResponse);
+            service.respondToQuery(query, this::sendResponse);
             return;
         }
         BrokerInfo target = shards.getImage().brokers().get(query.relayTargetId());

@@ -1,6 +1,6 @@
 package io.runflat.groups.listing;
 
-import io.runflat.controller.client.RequestOrigin;
+import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.groups.model.ListingRequest;
 import io.runflat.groups.model.ListingRequest.Scope;
 import io.runflat.metadata.BrokerInfo;
@@ -12,9 +12,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the offsets partitions of one response. A client merges one response per broker in its metadata, from different times.
- * Some clients keep duplicates, so beyond its {@link Scope} a response has a partition only if the coordinator's response may lack it.
- * Owned by the first shard's event loop.
+ * Selects the offsets partitions of one response. A client merges one response per broker in its metadata, from
+ * different times. Some clients keep duplicates, so beyond its {@link Scope} a response has a partition only if the
+ * coordinator's response may lack it. Owned by the first shard's event loop.
  */
 final class ListingCoverage {
     /** Requests of one client ID that reach two brokers within this time count as parts of one listing. */
@@ -65,7 +65,10 @@ final class ListingCoverage {
                         && previousListing.partitionIndexes().get(index));
     }
 
-    /** Returns whether the leader of {@code partition} was unfenced and had the same leader epoch at the request's arrival. */
+    /**
+     * Returns whether the leader of {@code partition} was unfenced and had the same leader epoch at the request's
+     * arrival.
+     */
     boolean isCoordinatorUnchanged(int index, PartitionInfo partition) {
         return topicAtArrival.partitions().get(index).leaderEpoch() == partition.leaderEpoch()
                 && !wasFenced(partition.leader());

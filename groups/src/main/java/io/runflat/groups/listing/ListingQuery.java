@@ -26,7 +26,8 @@ record ListingQuery(
 
     /**
      * @param omittedClients the client ID hashes of open connections whose latest listing lacks the partition
-     * @param servedAgesNanos by client ID hash, the age of the latest listing that has it; empty unless {@code requiresGroups}
+     * @param servedAgesNanos by client ID hash, the age of the latest listing that has it; empty unless
+     *     {@code requiresGroups}
      */
     record Response(
             long queryId, GroupListing listing, List<Integer> omittedClients, Map<Integer, Long> servedAgesNanos) {

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 /** Answers each {@link ListingQuery} of this broker and its peers. Owned by {@code loop}. */
 record ListingService(EventLoop loop, ListingHistory history, PartitionLister partitions) {
     /** {@code callback} never runs inline. */
-    void answerQuery(ListingQuery query, Consumer<Response> callback) {
+    void respondToQuery(ListingQuery query, Consumer<Response> callback) {
         int index = query.partitionId().index();
         long nowNanos = loop.getClock().getMonotonicNanos();
         List<Integer> omittedClients = history.findOmittedClients(index, nowNanos, query.maxOmissionAgeNanos());

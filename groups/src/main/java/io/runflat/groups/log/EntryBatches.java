@@ -16,7 +16,9 @@ final class EntryBatches {
     private static final MessageCodec<GroupChange> CHANGE_CODEC = MessageCodec.create(GroupChange.class);
     private static final MessageCodec<BatchRecord> RECORD_CODEC = MessageCodec.create(BatchRecord.class);
 
-    /** With {@code attributes} zero, the codec's length prefixes and zigzag varints are exactly Kafka's record format. */
+    /**
+     * With {@code attributes} zero, the codec's length prefixes and zigzag varints are exactly Kafka's record format.
+     */
     private record BatchRecord(
             byte attributes, long timestampDelta, int offsetDelta, byte[] key, byte[] value, int headerCount) {}
 

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * Applies the committed entries of one replica to a {@link GroupStore}, in the same way on the leader and on followers.
  * Owned by the shard's event loop.
  *
- * <p>A trimmed log takes two passes. The first looks for a complete snapshot whose offset is in the log, and ignores all
- * other entries. The second applies the changes from that offset on, and ignores the contents of snapshots.
+ * <p>A trimmed log takes two passes. The first looks for a complete snapshot whose offset is in the log, and ignores
+ * all other entries. The second applies the changes from that offset on, and ignores the contents of snapshots.
  */
 public final class GroupLogReplayer {
     private static final Logger LOG = LoggerFactory.getLogger(GroupLogReplayer.class);

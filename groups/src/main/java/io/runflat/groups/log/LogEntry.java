@@ -62,8 +62,8 @@ public sealed interface LogEntry {
     record OffsetDeletion(String groupId, List<PartitionId> partitions) implements GroupChange {}
 
     /**
-     * Deletes each offset unless it was committed again in the meantime, and then the group if it has neither offsets nor
-     * members.
+     * Deletes each offset unless it was committed again in the meantime, and then the group if it has neither offsets
+     * nor members.
      */
     @WireTag(5)
     record Expiration(String groupId, List<ExpiredOffset> offsets) implements GroupChange {}

@@ -15,8 +15,8 @@ import java.util.function.Consumer;
 /**
  * Appends entries to an offsets topic partition. Owned by the shard's event loop.
  *
- * <p>A callback never runs inline, and receives {@link GroupError#NONE} once the entry is committed. The writer changes no
- * state: an entry takes effect when {@link GroupLogReplayer} reads it, whatever its callback was told.
+ * <p>A callback never runs inline, and receives {@link GroupError#NONE} once the entry is committed. The writer changes
+ * no state: an entry takes effect when {@link GroupLogReplayer} reads it, whatever its callback was told.
  */
 public final class LogWriter {
     public static final int MAX_CHANGE_BYTES = 4 << 20;

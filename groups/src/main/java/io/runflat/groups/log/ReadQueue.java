@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 
 /**
  * Delays each read until the earlier writes have completed and the replica is known to have led after the read arrived.
- * A leader that was replaced without noticing therefore cannot return offsets that its successor has overwritten. A read
- * writes nothing, so it also works while the partition refuses writes. Owned by the shard's event loop.
+ * A leader that was replaced without noticing therefore cannot return offsets that its successor has overwritten. A
+ * read writes nothing, so it also works while the partition rejects writes. Owned by the shard's event loop.
  */
 public final class ReadQueue {
     private static final long POLL_INTERVAL_MS = 1;

@@ -49,7 +49,10 @@ public final class LogStartLookup {
         });
     }
 
-    /** The result omits each partition that has no leader, whose leader does not answer, or whose log start is uncommitted. */
+    /**
+     * The result omits each partition that has no leader, whose leader does not answer, or whose log start is
+     * uncommitted.
+     */
     public void findStartOffsets(List<PartitionId> partitionIds, Consumer<Map<PartitionId, Long>> callback) {
         loop.execute(() -> queryLeaders(partitionIds, callback));
     }

@@ -21,8 +21,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The live membership of one group on its coordinator, which is ahead of the stored one during a rebalance. Owned by the
- * shard's event loop. Callbacks must not call this class.
+ * The live membership of one group on its coordinator, which is ahead of the stored one during a rebalance. Owned by
+ * the shard's event loop. Callbacks must not call this class.
  */
 public final class Group {
     private static final String CONSUMER_PROTOCOL_TYPE = "consumer";
@@ -77,8 +77,8 @@ public final class Group {
     }
 
     /**
-     * Checks the sender of an offset commit, and counts the commit as its heartbeat. Members may commit while the others
-     * join, but not between the start of a generation and its assignment.
+     * Checks the sender of an offset commit, and counts the commit as its heartbeat. Members may commit while the
+     * others join, but not between the start of a generation and its assignment.
      */
     public GroupError admitCommit(MemberIdentity identity, int generation) {
         if (generation < 0 && getState() == GroupState.EMPTY) {
@@ -89,7 +89,7 @@ public final class Group {
 
     /** An identity without a member ID names a static member by its instance ID. */
     public ItemErrors<MemberIdentity> processLeave(List<MemberIdentity> identities) {
-        Map<MemberIdentity, GroupError> refused = new HashMap<>();
+        Map<MemberIdentity, GroupError> rejected = new HashMap<>();
         Set<Member> leaving = new LinkedHashSet<>();
         for (MemberIdentity identity : new LinkedHashSet<>(identities)) {
             Member member = identity.memberId().isEmpty()
@@ -98,11 +98,11 @@ public final class Group {
             if (member != null) {
                 leaving.add(member);
             } else if (!rebalancer.getPendingIds().removeId(identity.memberId())) {
-                refused.put(identity, members.getIdentityError(identity));
+                rejected.put(identity, members.getIdentityError(identity));
             }
         }
         rebalancer.removeMembers(List.copyOf(leaving), "left");
-        return new ItemErrors<>(GroupError.NONE, refused);
+        return new ItemErrors<>(GroupError.NONE, rejected);
     }
 
     /** Returns whether the group has no members or only consumers, whose subscriptions the coordinator can read. */
@@ -133,19 +133,19 @@ public final class Group {
         return new GroupDescription(GroupError.NONE, getState(), getProtocolType(), protocolName, described);
     }
 
-    /** Cancels all timeouts and fails the unanswered requests with {@link GroupError#NOT_COORDINATOR}. */
+    /** Cancels all timeouts and fails the pending requests with {@link GroupError#NOT_COORDINATOR}. */
     public void close() {
         rebalancer.close();
     }
 
-    private GroupError renewSession(MemberIdentity identity, int generation, GroupState refusingState) {
+    private GroupError renewSession(MemberIdentity identity, int generation, GroupState rejectingState) {
         Member member = members.findByIdentity(identity);
         GroupError error = checkGeneration(identity, generation);
         if (member == null || error != GroupError.NONE) {
             return error;
         }
         member.renewSession();
-        return getState() == refusingState ? GroupError.REBALANCE_IN_PROGRESS : GroupError.NONE;
+        return getState() == rejectingState ? GroupError.REBALANCE_IN_PROGRESS : GroupError.NONE;
     }
 
     private GroupError checkGeneration(MemberIdentity identity, int generation) {

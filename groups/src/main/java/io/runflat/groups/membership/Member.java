@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One member of a group, with its session and its unanswered requests. Each callback runs exactly once. */
+/** One member of a group, with its session and its pending requests. Each callback runs exactly once. */
 final class Member {
     static final byte[] NO_BYTES = new byte[0];
 
@@ -150,7 +150,7 @@ final class Member {
         }
     }
 
-    /** Ends the session and fails the unanswered requests with {@code error}. */
+    /** Ends the session and fails the pending requests with {@code error}. */
     void close(GroupError error) {
         completeJoin(JoinResult.createFailure(error, error == GroupError.UNKNOWN_MEMBER_ID ? "" : getId()));
         completeSync(SyncResult.createFailure(error));

@@ -65,7 +65,7 @@ final class Members {
         countSupport(member, 1);
     }
 
-    /** Fails the member's unanswered requests with {@code error}. */
+    /** Fails the member's pending requests with {@code error}. */
     void removeMember(Member member, GroupError error) {
         membersById.remove(member.getId());
         if (member.getInstanceId() != null) {

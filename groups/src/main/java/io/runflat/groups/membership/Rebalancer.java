@@ -258,7 +258,7 @@ final class Rebalancer {
         return new SyncResult(GroupError.NONE, protocolType, protocolName, member.getAssignment());
     }
 
-    /** Fails the unanswered requests. Writes that complete later have no effect on this instance. */
+    /** Fails the pending requests. Writes that complete later have no effect on this instance. */
     void close() {
         state = GroupState.DEAD;
         phaseTimeout.cancelTask();

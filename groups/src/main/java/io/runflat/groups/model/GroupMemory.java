@@ -16,7 +16,7 @@ public final class GroupMemory {
 
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
-    private final AtomicBoolean refusalReported = new AtomicBoolean();
+    private final AtomicBoolean rejectionReported = new AtomicBoolean();
 
     /** One owner's share of the memory. Not thread-safe. */
     public final class Reservation {
@@ -24,7 +24,7 @@ public final class GroupMemory {
 
         public void setBytes(long byteCount) {
             if (byteCount != reservedBytes && usedBytes.addAndGet(byteCount - reservedBytes) < limitBytes / 2) {
-                refusalReported.set(false);
+                rejectionReported.set(false);
             }
             reservedBytes = byteCount;
         }
@@ -59,7 +59,7 @@ public final class GroupMemory {
             return true;
         }
         CodeProbes.recordHit("groups.memory_exhausted");
-        if (!refusalReported.getAndSet(true)) {
+        if (!rejectionReported.getAndSet(true)) {
             LOG.warn(
                     "Consumer groups use {} bytes of group.memory.bytes={}. New groups are refused above three"
                             + " quarters of it, and new members and offsets above all of it",

@@ -12,7 +12,8 @@ import java.util.function.ToIntFunction;
  * All committed offsets of a group. They may include those of deleted topics.
  *
  * @param predecessorPartitions the partitions whose offset is a position in a deleted topic of the same name
- * @param mapFactory builds the map from an immutable snapshot, so that a large one is not built on the coordinator's loop
+ * @param mapFactory builds the map from an immutable snapshot, so that a large one is not built on the coordinator's
+ *     loop
  */
 public record GroupOffsets(
         GroupError error,

@@ -1,6 +1,6 @@
 package io.runflat.groups.model;
 
-import io.runflat.controller.client.RequestOrigin;
+import io.runflat.control.protocol.RequestOrigin;
 
 /**
  * One of the requests that a client sends to each broker to list all groups.

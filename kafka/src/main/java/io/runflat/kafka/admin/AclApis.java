@@ -1,14 +1,14 @@
 package io.runflat.kafka.admin;
 
-import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.protocol.CreateAclsRequest;
-import io.runflat.controller.protocol.DeleteAclsRequest;
-import io.runflat.controller.protocol.Outcome;
+import io.runflat.control.protocol.CreateAclsRequest;
+import io.runflat.control.protocol.DeleteAclsRequest;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.security.SecurityConfig;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.AclFilter;
 import io.runflat.metadata.security.AclOperation;

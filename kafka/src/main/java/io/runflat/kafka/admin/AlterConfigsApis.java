@@ -1,15 +1,15 @@
 package io.runflat.kafka.admin;
 
-import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
-import io.runflat.controller.protocol.Outcome;
+import io.runflat.control.protocol.AlterBrokerConfigsRequest;
+import io.runflat.control.protocol.AlterTopicConfigsRequest;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Change;
+import io.runflat.control.protocol.AlterTopicConfigsRequest.Operation;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.TopicSetting;
@@ -118,7 +118,7 @@ public final class AlterConfigsApis implements ApiFamily {
             if (type == ConfigResource.Type.TOPIC
                     && !context.getPermissions()
                             .isAllowedOnTopic(AclOperation.ALTER_CONFIGS, alteration.resourceName())) {
-                errors.setTopicRefusal();
+                errors.setTopicRejection();
             } else if (type == ConfigResource.Type.BROKER
                     && !context.getPermissions().isAllowedOnCluster(AclOperation.ALTER_CONFIGS)) {
                 errors.setError(Errors.CLUSTER_AUTHORIZATION_FAILED, null);

@@ -1,10 +1,10 @@
 package io.runflat.kafka.admin;
 
 import io.runflat.common.EventLoop;
-import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.client.RequestOrigin;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.RequestOrigin;
+import io.runflat.lifecycle.ControllerChannel;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
@@ -45,8 +45,8 @@ public final class ClientControllerChannel implements ControllerChannel {
     private <R> void sendWithPermit(
             ControllerRequest<R> request, EventLoop callbackLoop, Consumer<R> callback, Consumer<Consumer<R>> sender) {
         if (!permits.tryAcquire()) {
-            R refusal = request.createErrorResponse(ControllerError.THROTTLING_QUOTA_EXCEEDED);
-            callbackLoop.execute(() -> callback.accept(refusal));
+            R rejection = request.createErrorResponse(ControllerError.THROTTLING_QUOTA_EXCEEDED);
+            callbackLoop.execute(() -> callback.accept(rejection));
             return;
         }
         sender.accept(response -> {

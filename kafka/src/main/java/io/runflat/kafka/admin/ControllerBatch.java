@@ -1,11 +1,11 @@
 package io.runflat.kafka.admin;
 
-import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.client.RequestOrigin;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.RequestTimeouts;
+import io.runflat.lifecycle.ControllerChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +13,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * The elements of an admin request that passed the broker's checks. They go to the controller in consecutive requests of
- * bounded weight, so that none occupies the controller's loop or its connection for long.
+ * The elements of an admin request that passed the broker's checks. They go to the controller in consecutive requests
+ * of bounded weight, so that none occupies the controller's loop or its connection for long.
  *
  * @param <E> an element of the controller request
  * @param <R> the controller's result for one element
@@ -56,7 +56,9 @@ final class ControllerBatch<E, R> {
         elements.add(new Element<>(element, 1 + Math.max(extraWeight, 0), resultSink));
     }
 
-    /** Passes each result to its sink and then runs {@code onComplete}, on a request worker unless the batch is empty. */
+    /**
+     * Passes each result to its sink and then runs {@code onComplete}, on a request worker unless the batch is empty.
+     */
     <S> void sendRequest(
             Function<List<E>, ControllerRequest<S>> createRequest,
             Function<S, List<R>> getResults,

@@ -101,7 +101,7 @@ public final class DescribeConfigsApi implements ApiFamily {
         ConfigResource.Type type = ConfigResource.Type.forId(resource.resourceType());
         TopicInfo topic = shards.getImage().topicsByName().get(name);
         if (type == ConfigResource.Type.TOPIC && !permissions.isAllowedOnTopic(AclOperation.DESCRIBE_CONFIGS, name)) {
-            errors.setTopicRefusal();
+            errors.setTopicRejection();
         } else if (type == ConfigResource.Type.BROKER
                 && !permissions.isAllowedOnCluster(AclOperation.DESCRIBE_CONFIGS)) {
             errors.setError(Errors.CLUSTER_AUTHORIZATION_FAILED, null);

@@ -1,13 +1,13 @@
 package io.runflat.kafka.admin;
 
-import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.DescribeQuorumRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.DescribeQuorumRequest;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.RequestTimeouts;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.security.AclOperation;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +21,10 @@ import org.apache.kafka.common.message.DescribeQuorumResponseData.TopicData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Names the active controller and each voter's log end. There is one quorum, so the request's partition is not examined. */
+/**
+ * Names the active controller and each voter's log end. There is one quorum, so the request's partition is not
+ * examined.
+ */
 public final class DescribeQuorumApi implements ApiFamily {
     private static final long UNKNOWN_OFFSET = -1;
 

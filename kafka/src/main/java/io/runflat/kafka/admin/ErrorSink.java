@@ -1,6 +1,6 @@
 package io.runflat.kafka.admin;
 
-import io.runflat.controller.protocol.Outcome;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.kafka.protocol.ControllerErrors;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
@@ -26,7 +26,7 @@ interface ErrorSink {
         setError(ControllerErrors.convertError(outcome.error()), outcome.message());
     }
 
-    /** Runs {@code validation}, and reports the exception with which it refuses the element. */
+    /** Runs {@code validation}, and reports the exception with which it rejects the element. */
     default void reportExceptions(Runnable validation) {
         try {
             validation.run();
@@ -41,7 +41,7 @@ interface ErrorSink {
                 "The broker's heap for requests is exhausted; retry, or ask for less at once");
     }
 
-    default void setTopicRefusal() {
+    default void setTopicRejection() {
         setError(Errors.TOPIC_AUTHORIZATION_FAILED, null);
     }
 

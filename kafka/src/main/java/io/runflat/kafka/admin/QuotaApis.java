@@ -1,12 +1,12 @@
 package io.runflat.kafka.admin;
 
-import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.protocol.AlterQuotasRequest;
-import io.runflat.controller.protocol.Outcome;
+import io.runflat.control.protocol.AlterQuotasRequest;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.metadata.security.QuotaKey;

@@ -1,15 +1,15 @@
 package io.runflat.kafka.admin;
 
 import io.runflat.common.PartitionId;
-import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.protocol.AlterReassignmentsRequest;
-import io.runflat.controller.protocol.ElectLeadersRequest;
-import io.runflat.controller.protocol.Outcome;
+import io.runflat.control.protocol.AlterReassignmentsRequest;
+import io.runflat.control.protocol.ElectLeadersRequest;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.Partitions;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;

@@ -1,17 +1,17 @@
 package io.runflat.kafka.admin;
 
 import io.runflat.common.TopicId;
-import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.protocol.CreatePartitionsRequest;
-import io.runflat.controller.protocol.CreateTopicsRequest;
-import io.runflat.controller.protocol.DeleteTopicsRequest;
-import io.runflat.controller.protocol.Outcome;
+import io.runflat.control.protocol.CreatePartitionsRequest;
+import io.runflat.control.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.DeleteTopicsRequest;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.TopicReference;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
@@ -99,7 +99,7 @@ public final class TopicApis implements ApiFamily {
             response.topics().add(result);
             ErrorSink errors = (code, message) -> result.setErrorCode(code).setErrorMessage(message);
             if (!context.getPermissions().isCreationAllowed(topic.name())) {
-                errors.setTopicRefusal();
+                errors.setTopicRejection();
                 continue;
             }
             CreateTopicsRequest.Topic element = convertTopic(topic, errors);
@@ -149,7 +149,7 @@ public final class TopicApis implements ApiFamily {
             if ((target.name() == null) == target.topicId().equals(Uuid.ZERO_UUID)) {
                 errors.setError(Errors.INVALID_REQUEST, "Exactly one of the topic name and the topic ID must be set");
             } else if (!context.getPermissions().isAllowedOnTopic(AclOperation.DELETE, reference, topic)) {
-                errors.setTopicRefusal();
+                errors.setTopicRejection();
             } else if (topic == null) {
                 errors.setError(reference.getMissingError(null), null);
             } else if (topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
@@ -185,7 +185,7 @@ public final class TopicApis implements ApiFamily {
             ErrorSink errors = (code, message) -> result.setErrorCode(code).setErrorMessage(message);
             TopicInfo topic = shards.getImage().topicsByName().get(target.name());
             if (!context.getPermissions().isAllowedOnTopic(AclOperation.ALTER, target.name())) {
-                errors.setTopicRefusal();
+                errors.setTopicRejection();
             } else if (topic == null) {
                 errors.setUnknownTopic(target.name());
             } else if (topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {

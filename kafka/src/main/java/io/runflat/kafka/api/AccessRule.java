@@ -53,12 +53,12 @@ public sealed interface AccessRule<Q extends ApiMessage> {
                 handler.handleRequest(request, context);
                 return;
             }
-            sendRefusal(request, rule.error(), context);
+            sendRejection(request, rule.error(), context);
         };
     }
 
     /** The codec knows where each version of each response carries an error. */
-    private static void sendRefusal(ApiMessage request, Errors error, RequestContext context) {
+    private static void sendRejection(ApiMessage request, Errors error, RequestContext context) {
         short version = context.getVersion();
         ApiKeys key = ApiKeys.forId(request.apiKey());
         AbstractResponse response;

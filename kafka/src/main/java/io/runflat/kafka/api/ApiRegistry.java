@@ -29,7 +29,7 @@ public final class ApiRegistry {
     }
 
     /**
-     * A leader confirms its leadership for these itself, and refuses with an error that makes every client refresh its
+     * A leader confirms its leadership for these itself, and rejects with an error that makes every client refresh its
      * metadata at once. After a closed connection, franz-go would only retry on the same broker.
      */
     private static final Set<ApiKeys> LEADER_APIS =
@@ -38,7 +38,10 @@ public final class ApiRegistry {
     private final Map<ApiKeys, Api> apis = new EnumMap<>(ApiKeys.class);
     private final BooleanSupplier isIsolated;
 
-    /** While {@code isIsolated} is true, a request that the broker would answer from its own metadata closes its connection. */
+    /**
+     * While {@code isIsolated} is true, a request that the broker would answer from its own metadata closes its
+     * connection.
+     */
     public ApiRegistry(BooleanSupplier isIsolated) {
         this.isIsolated = isIsolated;
     }

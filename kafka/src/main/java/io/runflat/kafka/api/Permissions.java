@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What one client may do under one version of the ACLs. It retains them, so it must not outlive a request. Immutable. */
+/**
+ * What one client may do under one version of the ACLs. It retains them, so it must not outlive a request. Immutable.
+ */
 public final class Permissions {
     /** For a super user, and for everyone while authorization is off. */
     public static final Permissions UNRESTRICTED = new Permissions(null, "", "", false);
@@ -90,7 +92,10 @@ public final class Permissions {
         return checkOperation(getClusterOperations(), operation, ResourceType.CLUSTER, ResourcePattern.CLUSTER_NAME);
     }
 
-    /** Unlike the {@code isAllowed} methods, this and the next two record no denial. They filter listings and test alternatives. */
+    /**
+     * Unlike the {@code isAllowed} methods, this and the next two record no denial. They filter listings and test
+     * alternatives.
+     */
     public boolean hasTopicOperation(AclOperation operation, String topicName) {
         return (getTopicOperations(topicName) & operation.getBit()) != 0;
     }

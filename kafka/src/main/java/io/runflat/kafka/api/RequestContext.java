@@ -1,7 +1,7 @@
 package io.runflat.kafka.api;
 
 import io.runflat.common.EventLoop;
-import io.runflat.controller.client.RequestOrigin;
+import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.groups.model.CommitOrigin;
 import io.runflat.kafka.protocol.ClientSoftware;
 import java.net.SocketAddress;
@@ -44,7 +44,9 @@ public interface RequestContext {
     /** The connection's event loop, which belongs to one of the shards. */
     EventLoop getLoop();
 
-    /** Runs {@code step} now. An exception closes the connection, so the step must not change a partition or a group. */
+    /**
+     * Runs {@code step} now. An exception closes the connection, so the step must not change a partition or a group.
+     */
     void runStep(Runnable step);
 
     /** Like {@link #runStep}, but later and on a request worker, in fair order with other connections. */
@@ -54,24 +56,30 @@ public interface RequestContext {
     void runOnShard(int shardIndex, Runnable step);
 
     /**
-     * Charges heap that the request holds until it completes. Call it before keeping a result that is not proportional to
-     * the request. Returns false if the pool is exhausted.
+     * Charges heap that the request holds until it completes. Call it before keeping a result that is not proportional
+     * to the request. Returns false if the pool is exhausted.
      */
     boolean tryReserveHeap(long byteCount);
 
     /** For a request that waits without a timeout, once nothing retains its body uncharged. Discards the client ID. */
     void releaseRequestHeap();
 
-    /** Runs {@code listener} if the connection closes before the response is written. Call it before completing, and once. */
+    /**
+     * Runs {@code listener} if the connection closes before the response is written. Call it before completing, and
+     * once.
+     */
     void setCloseListener(Runnable listener);
 
-    /** Sends the result of {@code builder}, which runs as a step: on a worker if the request or {@code itemCount} is large. */
+    /**
+     * Sends the result of {@code builder}, which runs as a step: on a worker if the request or {@code itemCount} is
+     * large.
+     */
     void buildResponse(int itemCount, Supplier<ApiMessage> builder);
 
     /**
-     * Completes the request. The caller must not change {@code response} afterwards. A non-default value in a field that
-     * {@link #getVersion} lacks closes the connection, unless the schema marks the field ignorable. The response is dropped
-     * if the connection has closed.
+     * Completes the request. The caller must not change {@code response} afterwards. A non-default value in a field
+     * that {@link #getVersion} lacks closes the connection, unless the schema marks the field ignorable. The response
+     * is dropped if the connection has closed.
      */
     void sendResponse(ApiMessage response);
 

@@ -3,10 +3,10 @@ package io.runflat.kafka.fetch;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.ScheduledTask;
-import io.runflat.kafka.network.ClientConnection;
-import io.runflat.kafka.network.ClientMemory;
-import io.runflat.kafka.network.InFlightRequest;
-import io.runflat.kafka.network.MemoryBudget;
+import io.runflat.kafka.connection.ClientConnection;
+import io.runflat.kafka.connection.InFlightRequest;
+import io.runflat.kafka.memory.ClientMemory;
+import io.runflat.kafka.memory.ClientMemoryBudget;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.replication.Shards;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -34,8 +34,8 @@ final class ConnectionFetcher {
     private final EventLoop loop;
     private final int brokerId;
     private final Shards shards;
-    private final MemoryBudget sessionMemory;
-    private final MemoryBudget responseMemory;
+    private final ClientMemoryBudget sessionMemory;
+    private final ClientMemoryBudget responseMemory;
     private @Nullable FetchSession session;
     private int lastSessionId;
     private int sessionId = FetchMetadata.INVALID_SESSION_ID;
@@ -158,7 +158,10 @@ final class ConnectionFetcher {
         started.startReading();
     }
 
-    /** Other connections' fetches wait while the pool is exhausted, so a request that leaves it so must not hold it long. */
+    /**
+     * Other connections' fetches wait while the pool is exhausted, so a request that leaves it so must not hold it
+     * long.
+     */
     private int getWaitLimitMs() {
         return connection.getMemory().getBudget(ClientMemory.Pool.FETCH_HEAP).isExhausted()
                 ? LOW_MEMORY_WAIT_MS

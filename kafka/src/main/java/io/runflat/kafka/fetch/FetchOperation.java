@@ -2,8 +2,8 @@ package io.runflat.kafka.fetch;
 
 import io.runflat.common.Clock;
 import io.runflat.common.RecordBatches;
-import io.runflat.kafka.network.ClientConnection;
-import io.runflat.kafka.network.MemoryBudget;
+import io.runflat.kafka.connection.ClientConnection;
+import io.runflat.kafka.memory.ClientMemoryBudget;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;
 import java.util.Collection;
@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One Fetch request. It moves from shard to shard, visiting only those with partitions to read, so one thread at a time
- * owns it and the byte limits are exact. After each pass it either passes its results to a {@link ResultVerifier}, or parks in
- * the session until a shard or the timer takes it.
+ * owns it and the byte limits are exact. After each pass it either passes its results to a {@link ResultVerifier}, or
+ * parks in the session until a shard or the timer takes it.
  */
 final class FetchOperation {
     /** Limits how long one response occupies an event loop. */
@@ -37,7 +37,7 @@ final class FetchOperation {
     private final List<ShardReader> readers;
     private final FetchResponseBuilder response;
     private final ClientConnection connection;
-    private final MemoryBudget memory;
+    private final ClientMemoryBudget memory;
     private final RecordBuffer buffer;
     private final PartitionReader partitionReader;
     private final int minBytes;
@@ -58,7 +58,7 @@ final class FetchOperation {
             FetchSession session,
             FetchResponseBuilder response,
             ClientConnection connection,
-            MemoryBudget memory,
+            ClientMemoryBudget memory,
             boolean isThrottled) {
         this.isThrottled = isThrottled;
         this.session = session;

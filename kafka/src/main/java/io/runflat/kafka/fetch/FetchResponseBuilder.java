@@ -1,8 +1,8 @@
 package io.runflat.kafka.fetch;
 
 import io.runflat.kafka.api.Permissions;
-import io.runflat.kafka.network.BufferedRecords;
-import io.runflat.kafka.network.InFlightRequest;
+import io.runflat.kafka.codec.BufferedRecords;
+import io.runflat.kafka.connection.InFlightRequest;
 import io.runflat.kafka.protocol.BrokerAddress;
 import io.runflat.kafka.protocol.LeaderHint;
 import io.runflat.kafka.protocol.TopicReference;
@@ -141,11 +141,11 @@ final class FetchResponseBuilder {
     }
 
     /**
-     * Replaces the error with a preferred replica. KafkaJS, librdkafka 2.0 and Java 3.2 stay with their preferred replica after the
-     * error, and only librdkafka reads the preferred replica of a result that has one.
+     * Replaces the error with a preferred replica. KafkaJS, librdkafka 2.0 and Java 3.2 stay with their preferred
+     * replica after the error, and only librdkafka reads the preferred replica of a result that has one.
      *
-     * <p>KafkaJS, which sends no leader epoch, keeps a preferred replica for 5 minutes even if that broker is dead or unknown to it. So it
-     * gets one only in place of another. Otherwise the error makes it refresh its metadata.
+     * <p>KafkaJS, which sends no leader epoch, keeps a preferred replica for 5 minutes even if that broker is dead or
+     * unknown to it. So it gets one only in place of another. Otherwise the error makes it refresh its metadata.
      */
     private void redirectToLeader(FetchSessionPartition partition, PartitionData data, LeaderHint hint) {
         int clientEpoch = partition.getPosition().currentLeaderEpoch();
@@ -157,7 +157,7 @@ final class FetchResponseBuilder {
             data.setErrorCode(Errors.NONE.code())
                     .setPreferredReadReplica(hint.leader().id());
         } else {
-            partition.recordRefusal();
+            partition.recordRejection();
         }
     }
 }

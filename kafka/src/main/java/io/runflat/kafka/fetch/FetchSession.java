@@ -3,7 +3,7 @@ package io.runflat.kafka.fetch;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
 import io.runflat.kafka.api.Permissions;
-import io.runflat.kafka.network.MemoryBudget;
+import io.runflat.kafka.memory.ClientMemoryBudget;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.kafka.protocol.ProtocolStrings;
 import io.runflat.kafka.protocol.TopicReference;
@@ -29,8 +29,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The partitions that one connection fetches.
  *
- * <p>The connection's loop owns the session between requests. During a request, a worker that applies it or the thread that runs the {@link
- * FetchOperation} owns it. A waiting operation is parked here, and whichever thread takes it becomes the owner.
+ * <p>The connection's loop owns the session between requests. During a request, a worker that applies it or the thread
+ * that runs the {@link FetchOperation} owns it. A waiting operation is parked here, and whichever thread takes it
+ * becomes the owner.
  */
 final class FetchSession {
     /** An estimate of the heap for one partition, without the topic name. */
@@ -42,7 +43,7 @@ final class FetchSession {
     private record Key(TopicReference topic, int index) {}
 
     private final Shards shards;
-    private final MemoryBudget memory;
+    private final ClientMemoryBudget memory;
     private final List<ShardReader> readers;
     private final RackRouter rackRouter;
     private final Map<Key, FetchSessionPartition> partitions = new LinkedHashMap<>();
@@ -66,7 +67,7 @@ final class FetchSession {
 
     private int firstShardIndex;
 
-    FetchSession(Shards shards, Workers workers, MemoryBudget memory, String listenerName) {
+    FetchSession(Shards shards, Workers workers, ClientMemoryBudget memory, String listenerName) {
         this.shards = shards;
         this.memory = memory;
         this.rackRouter = new RackRouter(listenerName);
@@ -100,7 +101,10 @@ final class FetchSession {
         return parkedOperation;
     }
 
-    /** Keeps {@code nextRound} until {@link #resumeVerification} or {@link #close}. The caller no longer owns the session. */
+    /**
+     * Keeps {@code nextRound} until {@link #resumeVerification} or {@link #close}. The caller no longer owns the
+     * session.
+     */
     void parkVerification(Runnable nextRound) {
         parkedVerification.set(nextRound);
         if (closed) {

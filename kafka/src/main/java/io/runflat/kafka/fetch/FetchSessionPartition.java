@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
-import io.runflat.kafka.network.BufferedRecords;
+import io.runflat.kafka.codec.BufferedRecords;
 import io.runflat.kafka.protocol.TopicReference;
 import java.util.List;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -39,13 +39,15 @@ final class FetchSessionPartition {
     private @Nullable BufferedRecords records;
     private long readOffset;
 
-    /** The last of the gaps that start at the fetch offset. It outlasts a request while the client repeats that offset. */
+    /**
+     * The last of the gaps that start at the fetch offset. It outlasts a request while the client repeats that offset.
+     */
     private @Nullable Gap leadingGap;
 
     private boolean wasReadAsFollower;
 
     /** Whether the client got NOT_LEADER_OR_FOLLOWER since this broker last served it as the leader. */
-    private boolean wasRefused;
+    private boolean wasRejected;
 
     /** {@code partitionId} is null if the partition does not exist or the client may not read it. */
     FetchSessionPartition(TopicReference topic, @Nullable PartitionId partitionId, FetchPartition position) {
@@ -115,20 +117,23 @@ final class FetchSessionPartition {
     }
 
     void recordLeaderRead() {
-        wasRefused = false;
+        wasRejected = false;
     }
 
     void recordFollowerRead() {
         wasReadAsFollower = true;
     }
 
-    void recordRefusal() {
-        wasRefused = true;
+    void recordRejection() {
+        wasRejected = true;
     }
 
-    /** Returns whether the client has shown that it has this broker as its preferred replica, whatever its metadata says. */
+    /**
+     * Returns whether the client has shown that it has this broker as its preferred replica, whatever its metadata
+     * says.
+     */
     boolean isPreferredByClient() {
-        return wasReadAsFollower || wasRefused;
+        return wasReadAsFollower || wasRejected;
     }
 
     long getReadOffset() {
@@ -158,8 +163,8 @@ final class FetchSessionPartition {
     }
 
     /**
-     * Continues after the gaps that earlier requests for this fetch offset have read.
-     * A forced election may reuse their offsets, so {@code replicaEpoch} must not have changed.
+     * Continues after the gaps that earlier requests for this fetch offset have read. A forced election may reuse their
+     * offsets, so {@code replicaEpoch} must not have changed.
      */
     void skipKnownGaps(int replicaEpoch) {
         if (leadingGap != null && leadingGap.replicaEpoch() == replicaEpoch) {
@@ -217,7 +222,10 @@ final class FetchSessionPartition {
         }
     }
 
-    /** librdkafka resets its position only if it is not above the high watermark, or if it takes the broker for the leader. */
+    /**
+     * librdkafka resets its position only if it is not above the high watermark, or if it takes the broker for the
+     * leader.
+     */
     void setBelowLogStartError() {
         long knownHighWatermark = highWatermark;
         discardRecords();
@@ -232,7 +240,10 @@ final class FetchSessionPartition {
         }
     }
 
-    /** Returns whether this request's result is an error, a divergence or a preferred replica, which the client needs at once. */
+    /**
+     * Returns whether this request's result is an error, a divergence or a preferred replica, which the client needs at
+     * once.
+     */
     boolean hasFailed() {
         return result != null
                 && (result.errorCode() != Errors.NONE.code()
@@ -243,8 +254,9 @@ final class FetchSessionPartition {
     /**
      * Ends the request for this partition. Returns null if nothing changed and {@code required} is false.
      *
-     * <p>librdkafka doubles its fetch size for each result that has only batches without records, and fails at 1 GiB. So a gap
-     * batch is sent only if no record follows it, or with {@code reportsGap}. Otherwise {@link #skipKnownGaps} continues the read.
+     * <p>librdkafka doubles its fetch size for each result that has only batches without records, and fails at 1 GiB.
+     * So a gap batch is sent only if no record follows it, or with {@code reportsGap}. Otherwise {@link #skipKnownGaps}
+     * continues the read.
      */
     @Nullable
     PartitionData takeResult(boolean required, boolean reportsGap) {

@@ -39,7 +39,10 @@ final class PartitionReader implements BatchSink {
         this.buffer = buffer;
     }
 
-    /** Reads until the response has {@code responseLimitBytes}. With {@code allowsOversize}, its first batch may exceed all limits. */
+    /**
+     * Reads until the response has {@code responseLimitBytes}. With {@code allowsOversize}, its first batch may exceed
+     * all limits.
+     */
     Result readPartition(
             Shard shard,
             FetchSessionPartition partition,
@@ -67,10 +70,10 @@ final class PartitionReader implements BatchSink {
         }
         partition.recordLeaderRead();
         // Before the marker commits, the high watermark may be too low, and clients would take it for the end.
-        boolean markerCommitted = replica.isMarkerCommitted();
+        boolean epochMarkerCommitted = replica.isEpochMarkerCommitted();
         long startOffset = replica.getCommittedLogStartOffset();
         partition.setOffsets(
-                markerCommitted ? replica.getHighWatermark() : FetchSessionPartition.UNKNOWN_OFFSET, startOffset);
+                epochMarkerCommitted ? replica.getHighWatermark() : FetchSessionPartition.UNKNOWN_OFFSET, startOffset);
         if (position.fetchOffset() < Math.max(startOffset, 0)) {
             partition.setBelowLogStartError();
             return Result.FAILED;
@@ -86,7 +89,7 @@ final class PartitionReader implements BatchSink {
             partition.setDivergingEpoch(divergence.epoch(), divergence.offset());
             return Result.FAILED;
         }
-        if (markerCommitted && partition.getReadOffset() > replica.getLogEndOffset()) {
+        if (epochMarkerCommitted && partition.getReadOffset() > replica.getLogEndOffset()) {
             // ResultVerifier decides on OFFSET_OUT_OF_RANGE, since a later leader may have that offset.
             return Result.FAILED;
         }
@@ -100,7 +103,10 @@ final class PartitionReader implements BatchSink {
         return readBatches(partition, replica, responseLimitBytes, allowsOversize);
     }
 
-    /** A response has a gap batch only instead of records: KafkaJS ignores gap batches, and kafka-go fails on two in a row. */
+    /**
+     * A response has a gap batch only instead of records: KafkaJS ignores gap batches, and kafka-go fails on two in a
+     * row.
+     */
     @Override
     public void acceptBatches(ByteBuf source, int index, int length, long endOffset) {
         FetchSessionPartition partition = Objects.requireNonNull(target);

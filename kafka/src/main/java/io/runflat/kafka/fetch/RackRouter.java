@@ -37,7 +37,10 @@ final class RackRouter {
         return broker != null && clientRack.equals(broker.rack());
     }
 
-    /** Returns the follower from which the client should read, or {@link PartitionInfo#NO_BROKER} for {@code leader} itself. */
+    /**
+     * Returns the follower from which the client should read, or {@link PartitionInfo#NO_BROKER} for {@code leader}
+     * itself.
+     */
     int selectFollower(Shard shard, Partition leader) {
         if (clientRack.isEmpty() || isInClientRack(shard, leader.getInfo().leader())) {
             return PartitionInfo.NO_BROKER;

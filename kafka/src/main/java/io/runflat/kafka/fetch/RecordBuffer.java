@@ -3,28 +3,28 @@ package io.runflat.kafka.fetch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.runflat.kafka.network.BufferedRecords;
-import io.runflat.kafka.network.MemoryBudget;
+import io.runflat.kafka.codec.BufferedRecords;
+import io.runflat.kafka.memory.ClientMemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The batches of one response. A range that fills most of its buffer is retained. Others are copied into chunks that grow
- * geometrically up to a size that the allocator pools.
+ * The batches of one response. A range that fills most of its buffer is retained. Others are copied into chunks that
+ * grow geometrically up to a size that the allocator pools.
  */
 final class RecordBuffer {
     private static final int MIN_CHUNK_BYTES = 16 * 1024;
     private static final int MAX_CHUNK_BYTES = 256 * 1024;
 
     private final ByteBufAllocator allocator;
-    private final MemoryBudget memory;
+    private final ClientMemoryBudget memory;
     private final List<ByteBuf> ownedBuffers = new ArrayList<>();
     private ByteBuf chunk = Unpooled.EMPTY_BUFFER;
     private int sizeBytes;
     private int copiedBytes;
     private int capacityBytes;
 
-    RecordBuffer(ByteBufAllocator allocator, MemoryBudget memory) {
+    RecordBuffer(ByteBufAllocator allocator, ClientMemoryBudget memory) {
         this.allocator = allocator;
         this.memory = memory;
     }

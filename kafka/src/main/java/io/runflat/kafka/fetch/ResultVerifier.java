@@ -14,10 +14,10 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last step of a Fetch, which checks its results against the replicas as they are after the wait. It discards records
- * that may no longer be served. A result that reaches the end of a leader's log waits for evidence of that leadership
- * from after the request's arrival, since a lease does not delay an election. A follower gets that evidence from its leader,
- * or with its next lease.
+ * The last step of a Fetch, which checks its results against the replicas as they are after the wait. It discards
+ * records that may no longer be served. A result that reaches the end of a leader's log waits for evidence of that
+ * leadership from after the request's arrival, since a lease does not delay an election. A follower gets that evidence
+ * from its leader, or with its next lease.
  *
  * <p>Each round visits the shards in turn, and owns the session like the {@link FetchOperation} that it ends.
  */
@@ -25,7 +25,10 @@ final class ResultVerifier {
     /** After this long, a response goes out with an unknown high watermark for its unconfirmed partitions. */
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Replaces that timeout while only idle partitions delay the records of others. It covers a round trip to the followers. */
+    /**
+     * Replaces that timeout while only idle partitions delay the records of others. It covers a round trip to the
+     * followers.
+     */
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private static final long MIN_RETRY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
@@ -160,7 +163,7 @@ final class ResultVerifier {
     }
 
     private void confirmLogEnd(FetchSessionPartition partition, Partition leader) {
-        if (!leader.isMarkerCommitted()) {
+        if (!leader.isEpochMarkerCommitted()) {
             partition.markUnverified();
         } else if (leader.confirmLeadershipAfter(arrivalNanos)) {
             partition.setOffsets(leader.getHighWatermark(), leader.getCommittedLogStartOffset());

@@ -73,8 +73,8 @@ final class ShardReader {
     }
 
     /**
-     * Like {@link #getFlow}, but a pass that subscribes to many partitions gets only a share of the loop, since clients whose
-     * sessions are not cached repeat it with every request. Called by the session's owner.
+     * Like {@link #getFlow}, but a pass that subscribes to many partitions gets only a share of the loop, since clients
+     * whose sessions are not cached repeat it with every request. Called by the session's owner.
      */
     Executor getPassFlow() {
         return newPartitionCount > SLICE_PARTITION_COUNT ? backgroundFlow : flow;
@@ -97,8 +97,8 @@ final class ShardReader {
     }
 
     /**
-     * Reads one slice, and returns false if the pass needs another. Partitions that get no bytes because of a limit keep
-     * their position in the queue, ahead of those that do.
+     * Reads one slice, and returns false if the pass needs another. Partitions that get no bytes because of a limit
+     * keep their position in the queue, ahead of those that do.
      */
     boolean readPartitions(FetchOperation operation) {
         int endIndex = Math.min(submittedPartitions.size(), appliedCount + SLICE_PARTITION_COUNT);
@@ -180,9 +180,9 @@ final class ShardReader {
         }
 
         /**
-         * Sets {@code ready} before it looks for a parked operation, while an operation parks before it checks {@code
-         * ready}, so one of them sees the other. The read is a separate task, so that it covers all partitions that
-         * the current event advances.
+         * Sets {@code ready} before it looks for a parked operation, while an operation parks before it checks
+         * {@code ready}, so one of them sees the other. The read is a separate task, so that it covers all partitions
+         * that the current event advances.
          */
         @Override
         public void run() {

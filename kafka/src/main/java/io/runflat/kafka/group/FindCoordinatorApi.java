@@ -49,7 +49,7 @@ final class FindCoordinatorApi implements ApiFamily {
         if (request.keyType() != GROUP_KEY_TYPE) {
             context.sendResponse(createResponse(
                     keys.stream()
-                            .map(key -> refuseKeyType(request.keyType()).setKey(key))
+                            .map(key -> rejectKeyType(request.keyType()).setKey(key))
                             .toList(),
                     context));
             return;
@@ -77,7 +77,7 @@ final class FindCoordinatorApi implements ApiFamily {
         }
     }
 
-    private static Coordinator refuseKeyType(byte keyType) {
+    private static Coordinator rejectKeyType(byte keyType) {
         return switch (keyType) {
             // With this code, both the Java client and librdkafka stop retrying and show the message.
             case TRANSACTION_KEY_TYPE ->

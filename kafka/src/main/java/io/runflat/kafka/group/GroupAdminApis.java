@@ -142,7 +142,9 @@ final class GroupAdminApis implements ApiFamily {
         };
     }
 
-    /** Omits a group whose names cannot be encoded, which earlier releases accepted, so that the others stay visible. */
+    /**
+     * Omits a group whose names cannot be encoded, which earlier releases accepted, so that the others stay visible.
+     */
     private static ListGroupsResponseData createListResponse(
             ListGroupsRequestData request, Permissions permissions, GroupListing listing) {
         boolean listsAll = permissions.hasClusterOperation(AclOperation.DESCRIBE);

@@ -7,8 +7,8 @@ import io.runflat.replication.Shards;
 import java.util.List;
 
 /**
- * The APIs of the classic group protocol. ConsumerGroupHeartbeat is not advertised, so a client with {@code
- * group.protocol=consumer} fails with an unsupported version error.
+ * The APIs of the classic group protocol. ConsumerGroupHeartbeat is not advertised, so a client with
+ * {@code group.protocol=consumer} fails with an unsupported version error.
  */
 public final class GroupApis implements ApiFamily {
     private final List<ApiFamily> families;

@@ -5,7 +5,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A request that may wait for a whole rebalance. The member outlives its connection, but must not retain it. Thread-safe. */
+/**
+ * A request that may wait for a whole rebalance. The member outlives its connection, but must not retain it.
+ * Thread-safe.
+ */
 final class HeldRequest {
     private final AtomicReference<@Nullable RequestContext> pendingContext;
 

@@ -16,8 +16,8 @@ import java.util.function.ToIntFunction;
 import org.apache.kafka.common.protocol.ApiMessage;
 
 /**
- * A request that names several groups, whose coordinators run on different event loops. It asks a bounded number of them
- * at a time.
+ * A request that names several groups, whose coordinators run on different event loops. It asks a bounded number of
+ * them at a time.
  *
  * @param <R> a coordinator's result for one group
  */

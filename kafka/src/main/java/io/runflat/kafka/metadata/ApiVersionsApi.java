@@ -5,7 +5,7 @@ import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.config.KafkaServerConfig;
-import io.runflat.kafka.network.InFlightRequest;
+import io.runflat.kafka.connection.InFlightRequest;
 import io.runflat.kafka.protocol.ClientSoftware;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;

@@ -1,15 +1,15 @@
 package io.runflat.kafka.metadata;
 
-import io.runflat.controller.client.ControllerChannel;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.config.KafkaServerConfig;
-import io.runflat.kafka.network.MemoryBudget;
+import io.runflat.kafka.memory.ClientMemoryBudget;
 import io.runflat.kafka.protocol.BrokerAddress;
 import io.runflat.kafka.protocol.TopicReference;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicInfo;
@@ -43,7 +43,7 @@ public final class MetadataApis implements ApiFamily {
     private final MetadataCache cache;
 
     public MetadataApis(
-            KafkaServerConfig config, Shards shards, ControllerChannel controller, MemoryBudget cacheMemory) {
+            KafkaServerConfig config, Shards shards, ControllerChannel controller, ClientMemoryBudget cacheMemory) {
         this.cache = new MetadataCache(cacheMemory);
         this.config = config;
         this.shards = shards;
@@ -80,9 +80,9 @@ public final class MetadataApis implements ApiFamily {
                     image.clusterVersion(),
                     context,
                     // A new topic can have any number of partitions.
-                    refusals -> context.buildResponse(
+                    rejections -> context.buildResponse(
                             countItems(shards.getImage(), topics),
-                            () -> createResponse(shards.getImage(), request, context, refusals)));
+                            () -> createResponse(shards.getImage(), request, context, rejections)));
             return;
         }
         MetadataCache.Key key = new MetadataCache.Key(
@@ -144,7 +144,7 @@ public final class MetadataApis implements ApiFamily {
             ClusterImage image,
             MetadataRequestData request,
             RequestContext context,
-            Map<String, Errors> creationRefusals) {
+            Map<String, Errors> creationRejections) {
         List<BrokerAddress> brokers = BrokerAddress.listLiveBrokers(image, context.getListenerName());
         MetadataResponseData response =
                 new MetadataResponseData().setClusterId(config.clusterId()).setControllerId(selectController(brokers));
@@ -174,7 +174,7 @@ public final class MetadataApis implements ApiFamily {
                 if (!permissions.isAllowedOnTopic(AclOperation.DESCRIBE, reference, topic)) {
                     response.topics().add(describeError(reference, Errors.TOPIC_AUTHORIZATION_FAILED, context));
                 } else if (topic == null) {
-                    response.topics().add(describeMissingTopic(request, reference, creationRefusals, context));
+                    response.topics().add(describeMissingTopic(request, reference, creationRejections, context));
                 } else {
                     response.topics().add(describer.describeTopic(topic));
                 }
@@ -192,11 +192,11 @@ public final class MetadataApis implements ApiFamily {
     }
 
     private MetadataResponseTopic describeMissingTopic(
-            MetadataRequestData request, TopicReference topic, Map<String, Errors> refusals, RequestContext context) {
+            MetadataRequestData request, TopicReference topic, Map<String, Errors> rejections, RequestContext context) {
         Errors error = topic.getMissingError(null);
         if (isAutoCreatable(request, topic)) {
             error = isCreationAllowed(topic, context.getPermissions())
-                    ? refusals.getOrDefault(topic.name(), Errors.LEADER_NOT_AVAILABLE)
+                    ? rejections.getOrDefault(topic.name(), Errors.LEADER_NOT_AVAILABLE)
                     : Errors.TOPIC_AUTHORIZATION_FAILED;
         } else if (!topic.hasId() && TopicNames.findViolation(topic.name()) != null) {
             error = Errors.INVALID_TOPIC_EXCEPTION;

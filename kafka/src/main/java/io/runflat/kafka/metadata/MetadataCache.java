@@ -2,7 +2,7 @@ package io.runflat.kafka.metadata;
 
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
-import io.runflat.kafka.network.MemoryBudget;
+import io.runflat.kafka.memory.ClientMemoryBudget;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.ClusterImage;
 import java.util.HashMap;
@@ -25,12 +25,12 @@ final class MetadataCache {
 
     record Options(boolean allTopics, boolean autoCreation, boolean topicOperations, boolean clusterOperations) {}
 
-    private final MemoryBudget memory;
+    private final ClientMemoryBudget memory;
     private final Map<Key, byte[]> bodies = new HashMap<>();
     private ClusterImage image = ClusterImage.EMPTY;
     private long chargedBytes;
 
-    MetadataCache(MemoryBudget memory) {
+    MetadataCache(ClientMemoryBudget memory) {
         this.memory = memory;
     }
 

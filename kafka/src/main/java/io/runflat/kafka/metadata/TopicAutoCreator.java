@@ -1,10 +1,10 @@
 package io.runflat.kafka.metadata;
 
 import io.runflat.common.EventLoop;
-import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.ControllerErrors;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.TopicDefaults;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,7 +33,7 @@ final class TopicAutoCreator {
         this.controller = controller;
     }
 
-    /** Passes to {@code callback}, within {@link #MAX_WAIT_MS}, the error of each topic that was refused. */
+    /** Passes to {@code callback}, within {@link #MAX_WAIT_MS}, the error of each topic that was rejected. */
     void createTopics(
             List<String> names, int clusterVersion, RequestContext context, Consumer<Map<String, Errors>> callback) {
         EventLoop loop = context.getLoop();
@@ -48,28 +48,28 @@ final class TopicAutoCreator {
             callback.accept(Map.of());
             return;
         }
-        AtomicBoolean answered = new AtomicBoolean();
-        Consumer<Map<String, Errors>> answerOnce = refusals -> {
-            if (!answered.getAndSet(true)) {
-                callback.accept(refusals);
+        AtomicBoolean responded = new AtomicBoolean();
+        Consumer<Map<String, Errors>> respondOnce = rejections -> {
+            if (!responded.getAndSet(true)) {
+                callback.accept(rejections);
             }
         };
-        loop.scheduleMs(MAX_WAIT_MS, () -> answerOnce.accept(Map.of()));
+        loop.scheduleMs(MAX_WAIT_MS, () -> respondOnce.accept(Map.of()));
         CreateTopicsRequest request =
                 new CreateTopicsRequest(topics, defaults.omitUnsupportedSettings(clusterVersion), false);
         controller.forward(request, context.getOrigin(), CREATION_TIMEOUT_MS, loop, response -> {
-            Map<String, Errors> refusals = new HashMap<>();
+            Map<String, Errors> rejections = new HashMap<>();
             for (int i = 0; i < topics.size(); i++) {
                 pendingNames.remove(topics.get(i).name());
                 Errors error = ControllerErrors.convertError(
                         response.results().get(i).outcome().error());
                 switch (error) {
                     case INVALID_REPLICATION_FACTOR, INVALID_TOPIC_EXCEPTION, INVALID_PARTITIONS, POLICY_VIOLATION ->
-                        refusals.put(topics.get(i).name(), error);
+                        rejections.put(topics.get(i).name(), error);
                     default -> {}
                 }
             }
-            answerOnce.accept(refusals);
+            respondOnce.accept(rejections);
         });
     }
 }

@@ -51,8 +51,8 @@ final class LeaderCall {
     }
 
     /**
-     * Returns whether {@code leader} is known to have led after this call's start. A lease does not delay an election, so
-     * every answer that depends on the end of the log needs this.
+     * Returns whether {@code leader} is known to have led after this call's start. A lease does not delay an election,
+     * so every response that depends on the end of the log needs this.
      */
     boolean confirmLeadership(Partition leader) {
         return leader.confirmLeadershipAfter(startNanos);

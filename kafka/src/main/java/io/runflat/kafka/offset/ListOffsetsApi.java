@@ -6,9 +6,9 @@ import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
-import io.runflat.kafka.network.ClientConnection;
-import io.runflat.kafka.network.InFlightRequest;
-import io.runflat.kafka.network.MemoryBudget;
+import io.runflat.kafka.connection.ClientConnection;
+import io.runflat.kafka.connection.InFlightRequest;
+import io.runflat.kafka.memory.ClientMemoryBudget;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shards;
@@ -29,12 +29,12 @@ public final class ListOffsetsApi implements ApiFamily {
     private static final long TIMEOUT_MS = 10_000;
 
     private final Shards shards;
-    private final MemoryBudget lookupMemory;
+    private final ClientMemoryBudget lookupMemory;
 
     /** By shard index. Each map is owned by its shard. */
     private final List<Map<DirectoryId, LookupQueue>> lookupQueues;
 
-    public ListOffsetsApi(Shards shards, MemoryBudget lookupMemory) {
+    public ListOffsetsApi(Shards shards, ClientMemoryBudget lookupMemory) {
         this.shards = shards;
         this.lookupMemory = lookupMemory;
         this.lookupQueues = shards.getShards().stream()

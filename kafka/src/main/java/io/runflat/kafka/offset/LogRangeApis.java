@@ -1,7 +1,7 @@
 package io.runflat.kafka.offset;
 
 import io.runflat.common.LogPosition;
-import io.runflat.controller.client.RequestOrigin;
+import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
@@ -77,13 +77,13 @@ public final class LogRangeApis implements ApiFamily {
                         partition.partition(),
                         partition.currentLeaderEpoch(),
                         error -> result.setErrorCode(error.code()),
-                        (leader, call) -> answerEpochQuery(leader, call, partition.leaderEpoch(), version, result));
+                        (leader, call) -> respondToEpochQuery(leader, call, partition.leaderEpoch(), version, result));
             }
         }
         calls.startCalls(RequestTimeouts.DEFAULT_MS);
     }
 
-    private static void answerEpochQuery(
+    private static void respondToEpochQuery(
             Partition leader, LeaderCall call, int epoch, short version, EpochEndOffset result) {
         if (!call.confirmLeadership(leader)) {
             call.retryOrFail(Errors.NOT_LEADER_OR_FOLLOWER);
@@ -103,9 +103,9 @@ public final class LogRangeApis implements ApiFamily {
     }
 
     /**
-     * librdkafka compares the result with its position at the time of the response. A fetch from the previous leader may
-     * have moved that into a later epoch, and it would then assume a truncation and skip or repeat records. So it gets the
-     * end of the previous leader's epoch, unless a forced election may really have truncated what it has read.
+     * librdkafka compares the result with its position at the time of the response. A fetch from the previous leader
+     * may have moved that into a later epoch, and it would then assume a truncation and skip or repeat records. So it
+     * gets the end of the previous leader's epoch, unless a forced election may really have truncated what it has read.
      */
     private static @Nullable LogPosition findEpochEnd(Partition leader, int epoch, short version) {
         LogPosition storedEnd = leader.getEpochHistory().findEpochEnd(epoch);

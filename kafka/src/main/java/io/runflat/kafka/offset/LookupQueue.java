@@ -1,7 +1,7 @@
 package io.runflat.kafka.offset;
 
 import io.runflat.common.EventLoop;
-import io.runflat.kafka.network.MemoryBudget;
+import io.runflat.kafka.memory.ClientMemoryBudget;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,9 +11,10 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
- * Admits the timestamp lookups of one shard in one directory. Each holds a copy of a batch until a worker has searched it, so few run at
- * once. Half of the turns go round robin, and half to the connection with the fewest lookups left. Small requests therefore pass,
- * and under overload some large ones complete instead of all timing out. Owned by the shard's event loop.
+ * Admits the timestamp lookups of one shard in one directory. Each holds a copy of a batch until a worker has searched
+ * it, so few run at once. Half of the turns go round robin, and half to the connection with the fewest lookups left.
+ * Small requests therefore pass, and under overload some large ones complete instead of all timing out. Owned by the
+ * shard's event loop.
  */
 final class LookupQueue {
     private static final int MAX_ACTIVE_COUNT = 4;
@@ -48,7 +49,7 @@ final class LookupQueue {
     }
 
     private final EventLoop loop;
-    private final MemoryBudget memory;
+    private final ClientMemoryBudget memory;
 
     /** In the order of their turns. */
     private final SequencedMap<Object, ArrayDeque<Lookup>> lookupsByConnection = new LinkedHashMap<>();
@@ -57,7 +58,7 @@ final class LookupQueue {
     private boolean startScheduled;
     private boolean servesShortest;
 
-    LookupQueue(EventLoop loop, MemoryBudget memory) {
+    LookupQueue(EventLoop loop, ClientMemoryBudget memory) {
         this.loop = loop;
         this.memory = memory;
     }

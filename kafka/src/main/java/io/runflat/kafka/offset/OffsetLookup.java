@@ -10,7 +10,7 @@ import static org.apache.kafka.common.requests.ListOffsetsRequest.MAX_TIMESTAMP;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.RecordBatches;
-import io.runflat.kafka.network.ClientConnection;
+import io.runflat.kafka.connection.ClientConnection;
 import io.runflat.kafka.record.RecordPosition;
 import io.runflat.kafka.schedule.Workers;
 import io.runflat.replication.Partition;
@@ -38,16 +38,16 @@ record OffsetLookup(
 
     void startLookup() {
         // Until the marker commits, the high watermark may be below offsets that clients have seen.
-        boolean markerCommitted = leader.isMarkerCommitted();
+        boolean epochMarkerCommitted = leader.isEpochMarkerCommitted();
         if (timestamp >= 0) {
-            findBatch(leader.getLogStartOffset(), markerCommitted && call.confirmLeadership(leader));
+            findBatch(leader.getLogStartOffset(), epochMarkerCommitted && call.confirmLeadership(leader));
         } else if (timestamp == EARLIEST_TIMESTAMP || timestamp == EARLIEST_LOCAL_TIMESTAMP) {
             findEarliestOffset();
         } else if (timestamp == LATEST_TIERED_TIMESTAMP || timestamp == EARLIEST_PENDING_UPLOAD_TIMESTAMP) {
             completeLookup(NO_RECORD);
         } else if (timestamp != LATEST_TIMESTAMP && timestamp != MAX_TIMESTAMP) {
             call.completeWithError(Errors.UNSUPPORTED_VERSION);
-        } else if (!markerCommitted || !call.confirmLeadership(leader)) {
+        } else if (!epochMarkerCommitted || !call.confirmLeadership(leader)) {
             retryLookup();
         } else if (timestamp == LATEST_TIMESTAMP) {
             completeLookup(new RecordPosition(
@@ -147,8 +147,8 @@ record OffsetLookup(
     }
 
     /**
-     * A stalled disk may never answer. A call that times out releases its memory, but keeps its turn so that reads do not
-     * accumulate. A change of leader also ends the turn, and sends the client to the new leader.
+     * A stalled disk may never answer. A call that times out releases its memory, but keeps its turn so that reads do
+     * not accumulate. A change of leader also ends the turn, and sends the client to the new leader.
      */
     private void readBatch(
             Consumer<Consumer<BatchLookup>> query, LookupQueue.Turn turn, Consumer<BatchLookup> callback) {

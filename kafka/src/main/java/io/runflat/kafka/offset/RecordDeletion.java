@@ -1,6 +1,6 @@
 package io.runflat.kafka.offset;
 
-import io.runflat.controller.client.RequestOrigin;
+import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.Partition;
@@ -11,7 +11,10 @@ import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPa
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
 
-/** One partition of a DeleteRecords request. It fixes the offset first, and then waits for a close that may follow the request. */
+/**
+ * One partition of a DeleteRecords request. It fixes the offset first, and then waits for a close that may follow the
+ * request.
+ */
 final class RecordDeletion implements LeaderCall.Action {
     private final RequestOrigin origin;
     private final int timeoutMs;
@@ -47,7 +50,7 @@ final class RecordDeletion implements LeaderCall.Action {
             call.completeWithError(Errors.INVALID_TOPIC_EXCEPTION);
         } else if (!mayDeleteRecords(leader, startOffset)) {
             call.completeWithError(Errors.POLICY_VIOLATION);
-        } else if (!leader.isMarkerCommitted() || (dependsOnLogEnd && !call.confirmLeadership(leader))) {
+        } else if (!leader.isEpochMarkerCommitted() || (dependsOnLogEnd && !call.confirmLeadership(leader))) {
             call.retryOrFail(Errors.LEADER_NOT_AVAILABLE);
         } else if (startOffset < 0 || startOffset > leader.getHighWatermark()) {
             call.completeWithError(Errors.OFFSET_OUT_OF_RANGE);

@@ -6,7 +6,7 @@ import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
-import io.runflat.kafka.network.InFlightRequest;
+import io.runflat.kafka.connection.InFlightRequest;
 import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.replication.Shards;
 import org.apache.kafka.common.message.ProduceRequestData;

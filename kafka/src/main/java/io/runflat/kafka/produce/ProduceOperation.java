@@ -2,9 +2,9 @@ package io.runflat.kafka.produce;
 
 import io.runflat.common.Clock;
 import io.runflat.common.PartitionId;
-import io.runflat.kafka.network.HeldBatchMemory;
-import io.runflat.kafka.network.InFlightRequest;
-import io.runflat.kafka.network.RequestMetrics;
+import io.runflat.kafka.connection.InFlightRequest;
+import io.runflat.kafka.connection.RequestMetrics;
+import io.runflat.kafka.memory.HeldBatchMemory;
 import io.runflat.kafka.protocol.BrokerAddress;
 import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.protocol.LeaderHint;
@@ -127,7 +127,7 @@ final class ProduceOperation {
     /** Returns the response's error for one that a partition reported. */
     ApiError convertError(PartitionError error) {
         return switch (error) {
-            case EARLIER_BATCH_REFUSED ->
+            case EARLIER_BATCH_REJECTED ->
                 new ApiError(
                         Partitions.convertError(error),
                         "an earlier batch of this partition was refused and must be retried first");

@@ -2,8 +2,8 @@ package io.runflat.kafka.produce;
 
 import io.runflat.common.PartitionId;
 import io.runflat.kafka.api.Permissions;
-import io.runflat.kafka.network.ClientConnection;
-import io.runflat.kafka.network.InFlightRequest;
+import io.runflat.kafka.connection.ClientConnection;
+import io.runflat.kafka.connection.InFlightRequest;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.TopicInfo;
@@ -27,15 +27,15 @@ final class ProducePipeline {
     private final Shards shards;
     private final List<ValidationQueue> queues;
     private final AtomicLong lastCommittedArrivalMs = new AtomicLong(Long.MIN_VALUE);
-    private final UnresolvedRefusals unknownPartitions;
+    private final UnresolvedRejections unknownPartitions;
 
     ProducePipeline(ClientConnection connection, Shards shards) {
         this.connection = connection;
         this.shards = shards;
-        RefusalMemory refusalMemory = new RefusalMemory(connection);
-        this.unknownPartitions = new UnresolvedRefusals(refusalMemory);
+        RejectionMemory rejectionMemory = new RejectionMemory(connection);
+        this.unknownPartitions = new UnresolvedRejections(rejectionMemory);
         this.queues = shards.getShards().stream()
-                .map(shard -> new ValidationQueue(shard, connection.getWorkers(), refusalMemory))
+                .map(shard -> new ValidationQueue(shard, connection.getWorkers(), rejectionMemory))
                 .toList();
     }
 
@@ -71,14 +71,14 @@ final class ProducePipeline {
                 if (topicError.isFailure()) {
                     operation.setError(response, null, topicError);
                 } else if (topic == null || partitionId == null) {
-                    if (!unknownPartitions.addRefusal(reference, partitionData.index(), batch, operation)) {
+                    if (!unknownPartitions.addRejection(reference, partitionData.index(), batch, operation)) {
                         connection.closeChannel("Produce requests name more than "
-                                + UnresolvedRefusals.MAX_PARTITION_COUNT + " unknown partitions");
+                                + UnresolvedRejections.MAX_PARTITION_COUNT + " unknown partitions");
                     }
                     operation.setError(response, null, new ApiError(reference.getMissingError(topic)));
                 } else {
-                    UnresolvedRefusals.Refusal earlier =
-                            unknownPartitions.removeRefusal(reference, partitionId.index());
+                    UnresolvedRejections.Rejection earlier =
+                            unknownPartitions.removeRejection(reference, partitionId.index());
                     appends.get(partitionId.getShardIndex(queues.size()))
                             .addBatch(partitionId, topic.config(), batch, response, earlier);
                 }

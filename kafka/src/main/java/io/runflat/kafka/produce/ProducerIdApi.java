@@ -1,14 +1,14 @@
 package io.runflat.kafka.produce;
 
 import io.runflat.common.EventLoop;
-import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.protocol.AllocateProducerIdsRequest;
-import io.runflat.controller.protocol.ControllerError;
+import io.runflat.control.protocol.AllocateProducerIdsRequest;
+import io.runflat.control.protocol.ControllerError;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.security.AclOperation;
@@ -69,7 +69,7 @@ public final class ProducerIdApi implements ApiFamily {
     }
 
     private static boolean isAllowed(InitProducerIdRequestData request, Permissions permissions) {
-        // A transactional producer is refused in any case, with its own error.
+        // A transactional producer is rejected in any case, with its own error.
         return request.transactionalId() != null
                 || permissions.isAllowedOnAnyTopic(AclOperation.WRITE)
                 || permissions.isAllowedOnCluster(AclOperation.IDEMPOTENT_WRITE);

@@ -2,9 +2,11 @@ package io.runflat.kafka.produce;
 
 import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.ClientActivity;
-import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.RejectionHistory;
 
-/** All that a connection's refusals keep of a Produce request, so that they retain none of its content. Thread-safe. */
+/**
+ * All that a connection's rejections keep of a Produce request, so that they retain none of its content. Thread-safe.
+ */
 final class RequestTiming {
     private final ClientActivity client;
     private final long arrivalTimeMs;
@@ -39,9 +41,9 @@ final class RequestTiming {
         responseTimeMs = timeMs;
     }
 
-    AppendOrigin createOrigin(RefusalHistory refusals) {
+    AppendOrigin createOrigin(RejectionHistory rejections) {
         return new AppendOrigin(
-                refusals,
+                rejections,
                 client,
                 arrivalTimeMs,
                 clientTimeoutMs,

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordStage;
-import io.runflat.kafka.network.RequestFrameDecoder;
+import io.runflat.kafka.codec.RequestFrameDecoder;
 import io.runflat.kafka.record.BatchValidator;
 import io.runflat.kafka.record.DecompressionLimitException;
 import io.runflat.kafka.record.RecordComparison;
@@ -14,7 +14,7 @@ import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
-import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.RejectionHistory;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -60,18 +60,18 @@ final class ShardAppend {
     ShardAppend(ProduceOperation operation, ValidationQueue queue) {
         this.operation = operation;
         this.queue = queue;
-        this.origin = operation.getTiming().createOrigin(queue.getRefusals());
+        this.origin = operation.getTiming().createOrigin(queue.getRejections());
     }
 
-    /** {@code earlierRefusal} is from the time before the partition existed. */
+    /** {@code earlierRejection} is from the time before the partition existed. */
     void addBatch(
             PartitionId partitionId,
             TopicConfig config,
             BatchRange range,
             PartitionProduceResponse response,
-            UnresolvedRefusals.@Nullable Refusal earlierRefusal) {
+            UnresolvedRejections.@Nullable Rejection earlierRejection) {
         batchBytes += range.length();
-        batches.add(new Batch(partitionId, config, range, response, earlierRefusal));
+        batches.add(new Batch(partitionId, config, range, response, earlierRejection));
     }
 
     boolean isEmpty() {
@@ -98,7 +98,9 @@ final class ShardAppend {
                 && tryValidate(MAX_INLINE_DECOMPRESSED_BYTES);
     }
 
-    /** Validates as much as a worker can without delaying other connections, and returns whether that was everything. */
+    /**
+     * Validates as much as a worker can without delaying other connections, and returns whether that was everything.
+     */
     boolean tryValidateOnWorker() {
         return batchBytes <= MAX_WORKER_BYTES && tryValidate(MAX_WORKER_BYTES);
     }
@@ -136,7 +138,7 @@ final class ShardAppend {
     boolean appendSlice() {
         if (appendedCount == 0) {
             appendTimeNanos = getNowNanos();
-            origin.refusals().removeExpired(origin);
+            origin.rejections().removeExpired(origin);
             queue.getShard().getLoop().recordStage(RecordStage.APPEND, operation.getReadTimeNanos());
         }
         int endIndex = Math.min(batches.size(), appendedCount + SLICE_BATCH_COUNT);
@@ -169,7 +171,7 @@ final class ShardAppend {
         private final PartitionId partitionId;
         private final TopicConfig config;
         private BatchRange range;
-        private final UnresolvedRefusals.@Nullable Refusal earlierRefusal;
+        private final UnresolvedRejections.@Nullable Rejection earlierRejection;
         private final PartitionProduceResponse response;
         private ApiError validationError = ApiError.NONE;
         private ApiError topicRuleError = ApiError.NONE;
@@ -181,11 +183,11 @@ final class ShardAppend {
                 TopicConfig config,
                 BatchRange range,
                 PartitionProduceResponse response,
-                UnresolvedRefusals.@Nullable Refusal earlierRefusal) {
+                UnresolvedRejections.@Nullable Rejection earlierRejection) {
             this.partitionId = partitionId;
             this.config = config;
             this.range = range;
-            this.earlierRefusal = earlierRefusal;
+            this.earlierRejection = earlierRejection;
             this.response = response;
         }
 
@@ -213,15 +215,15 @@ final class ShardAppend {
 
         void appendBatch() {
             partition = queue.getShard().findPartition(partitionId);
-            RefusalHistory refusals = origin.refusals();
-            if (earlierRefusal != null) {
-                earlierRefusal.addToHistory(refusals, partitionId);
+            RejectionHistory rejections = origin.rejections();
+            if (earlierRejection != null) {
+                earlierRejection.addToHistory(rejections, partitionId);
             }
             if (violatesTopicRules() && !mayBeStoredRetry()) {
                 failBatch(topicRuleError);
             } else if (validationError.isFailure()) {
                 if (validationError.is(Errors.CORRUPT_MESSAGE)) {
-                    refusals.recordCorruptBatch(partitionId, range.readIdentity(), origin);
+                    rejections.recordCorruptBatch(partitionId, range.readIdentity(), origin);
                 }
                 failBatch(validationError);
             } else if (partition == null) {

@@ -4,7 +4,7 @@ import static io.runflat.common.Checks.checkState;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.kafka.schedule.Workers;
-import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.RejectionHistory;
 import io.runflat.replication.Shard;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
@@ -19,7 +19,7 @@ final class ValidationQueue {
     private final Workers workers;
     private final Executor shardFlow;
     private final ArrayDeque<ShardAppend> appends = new ArrayDeque<>(2);
-    private final RefusalHistory refusals;
+    private final RejectionHistory rejections;
     private @Nullable WorkerFlows workerFlows;
 
     /** Whether the previous request needed a bulk worker. The next then goes there without a first attempt. */
@@ -28,8 +28,9 @@ final class ValidationQueue {
     /** Most connections never need these. */
     private record WorkerFlows(Executor decompression, Executor bulkDecompression, Executor background) {}
 
-    ValidationQueue(Shard shard, Workers workers, RefusalMemory refusalMemory) {
-        this.refusals = new RefusalHistory(count -> refusalMemory.addBytes(count * RefusalMemory.REFUSAL_HEAP_BYTES));
+    ValidationQueue(Shard shard, Workers workers, RejectionMemory rejectionMemory) {
+        this.rejections =
+                new RejectionHistory(count -> rejectionMemory.addBytes(count * RejectionMemory.REJECTION_HEAP_BYTES));
         this.shard = shard;
         this.workers = workers;
         this.shardFlow = workers.createShardFlow(shard.getIndex());
@@ -39,8 +40,8 @@ final class ValidationQueue {
         return shard;
     }
 
-    RefusalHistory getRefusals() {
-        return refusals;
+    RejectionHistory getRejections() {
+        return rejections;
     }
 
     /** Like {@link #addAppend}, from another loop. */

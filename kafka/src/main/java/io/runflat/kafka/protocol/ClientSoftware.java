@@ -10,7 +10,9 @@ public enum ClientSoftware {
     KAFKA_PYTHON,
     /** Including Confluent's bindings, which send their own names. */
     LIBRDKAFKA,
-    /** Has no software name, and is recognized by its version of ApiVersions, which Java clients before 2.4 send too. */
+    /**
+     * Has no software name, and is recognized by its version of ApiVersions, which Java clients before 2.4 send too.
+     */
     KAFKAJS,
     OTHER;
 
@@ -45,8 +47,8 @@ public enum ClientSoftware {
     }
 
     /**
-     * These put each refused batch, unchanged, at the front of their queue. See {@link
-     * io.runflat.replication.AppendOrigin#reversesRetries}.
+     * These put each rejected batch, unchanged, at the front of their queue. See
+     * {@link io.runflat.replication.AppendOrigin#reversesRetries}.
      */
     public boolean reversesRetries() {
         return this == JAVA || this == KAFKA_PYTHON;
@@ -58,14 +60,17 @@ public enum ClientSoftware {
     }
 
     /**
-     * Returns whether the client asks for metadata on an open connection if it has one. If it reconnects to a former leader
-     * for each retry, it may never ask another broker.
+     * Returns whether the client asks for metadata on an open connection if it has one. If it reconnects to a former
+     * leader for each retry, it may never ask another broker.
      */
     public boolean prefersOpenConnection() {
         return this == JAVA || this == LIBRDKAFKA;
     }
 
-    /** Returns whether a commit has the leader epoch of the last consumed record. Sarama repeats the epoch that it has fetched. */
+    /**
+     * Returns whether a commit has the leader epoch of the last consumed record. Sarama repeats the epoch that it has
+     * fetched.
+     */
     public boolean commitsConsumedLeaderEpoch() {
         return this == JAVA || this == LIBRDKAFKA;
     }

@@ -1,6 +1,6 @@
 package io.runflat.kafka.protocol;
 
-import io.runflat.controller.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerError;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Translates the controller's results for clients. */

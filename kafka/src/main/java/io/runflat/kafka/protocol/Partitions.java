@@ -28,7 +28,9 @@ public final class Partitions {
         return error == Errors.NONE && !partition.isLeadershipConfirmed() ? Errors.NOT_LEADER_OR_FOLLOWER : error;
     }
 
-    /** Returns where the leader's log stops agreeing with a log whose last epoch is {@code epoch}, or null if unknown. */
+    /**
+     * Returns where the leader's log stops agreeing with a log whose last epoch is {@code epoch}, or null if unknown.
+     */
     public static @Nullable LogPosition findEpochEnd(Partition partition, int epoch) {
         if (epoch < 0 || epoch > partition.getInfo().leaderEpoch()) {
             return null;
@@ -38,7 +40,7 @@ public final class Partitions {
         if (end != null && end.offset() >= partition.getLogStartOffset()) {
             return end;
         }
-        LogPosition next = partition.getEpochHistory().findNextMarker(epoch);
+        LogPosition next = partition.getEpochHistory().findNextEpochMarker(epoch);
         return next == null ? null : new LogPosition(epoch, Math.max(next.offset(), partition.getLogStartOffset()));
     }
 
@@ -48,7 +50,7 @@ public final class Partitions {
             case NOT_LEADER_OR_FOLLOWER -> Errors.NOT_LEADER_OR_FOLLOWER;
             case FENCED_LEADER_EPOCH -> Errors.FENCED_LEADER_EPOCH;
             case UNKNOWN_LEADER_EPOCH -> Errors.UNKNOWN_LEADER_EPOCH;
-            case NOT_ENOUGH_REPLICAS, EARLIER_BATCH_REFUSED, TOO_MANY_PRODUCERS -> Errors.NOT_ENOUGH_REPLICAS;
+            case NOT_ENOUGH_REPLICAS, EARLIER_BATCH_REJECTED, TOO_MANY_PRODUCERS -> Errors.NOT_ENOUGH_REPLICAS;
             case NOT_ENOUGH_REPLICAS_AFTER_APPEND -> Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND;
             case REQUEST_TIMED_OUT -> Errors.REQUEST_TIMED_OUT;
             case STORAGE_ERROR -> Errors.KAFKA_STORAGE_ERROR;

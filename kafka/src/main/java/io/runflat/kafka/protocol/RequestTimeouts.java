@@ -15,9 +15,9 @@ public final class RequestTimeouts {
     }
 
     /**
-     * Returns the monotonic time at which an admin request times out. A positive {@code requestedMs} includes the wait behind the
-     * connection's earlier requests, since librdkafka stays connected after its timeout. {@link #DEFAULT_MS} is not the client's
-     * timeout, so it starts at {@code dispatchTimeMs}.
+     * Returns the monotonic time at which an admin request times out. A positive {@code requestedMs} includes the wait
+     * behind the connection's earlier requests, since librdkafka stays connected after its timeout. {@link #DEFAULT_MS}
+     * is not the client's timeout, so it starts at {@code dispatchTimeMs}.
      */
     public static long computeDeadlineMs(int requestedMs, long readTimeMs, long dispatchTimeMs) {
         long startMs = requestedMs <= 0 ? dispatchTimeMs : readTimeMs;

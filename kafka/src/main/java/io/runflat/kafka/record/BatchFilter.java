@@ -119,8 +119,8 @@ public final class BatchFilter implements RecordFilter {
     }
 
     /**
-     * Appends the records with the indexes in {@code retained}, in the batch's codec. A batch does not state its producer's
-     * level or window, so stronger settings are tried while the output is too large.
+     * Appends the records with the indexes in {@code retained}, in the batch's codec. A batch does not state its
+     * producer's level or window, so stronger settings are tried while the output is too large.
      */
     private void compressRecords(ByteBuf source, int index, BitSet retained, ByteBuf output) {
         int codecId = getCodecId(source, index);

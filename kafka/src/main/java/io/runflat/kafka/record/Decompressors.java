@@ -63,8 +63,8 @@ public final class Decompressors {
     }
 
     /**
-     * Returns the levels for {@link #openLongRangeCompressor}, fastest first. The window of gzip is fixed. The codecs' highest
-     * levels are omitted, because one batch can take longer than the timeout of a compaction step.
+     * Returns the levels for {@link #openLongRangeCompressor}, fastest first. The window of gzip is fixed. The codecs'
+     * highest levels are omitted, because one batch can take longer than the timeout of a compaction step.
      */
     static List<Integer> getLongRangeLevels(int codecId) {
         return switch (CompressionType.forId(codecId)) {

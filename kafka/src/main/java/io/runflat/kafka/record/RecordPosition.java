@@ -16,7 +16,10 @@ public record RecordPosition(long offset, long timestamp, int leaderEpoch) {
         return findRecord(batch, Long.MIN_VALUE, minOffset, RecordBatches.getMaxTimestamp(batch, 0));
     }
 
-    /** Returns the record with the highest timestamp within the bounds, but stops at one that reaches {@code stopTimestamp}. */
+    /**
+     * Returns the record with the highest timestamp within the bounds, but stops at one that reaches
+     * {@code stopTimestamp}.
+     */
     private static @Nullable RecordPosition findRecord(
             ByteBuf batch, long minTimestamp, long minOffset, long stopTimestamp) {
         RecordPosition best = null;

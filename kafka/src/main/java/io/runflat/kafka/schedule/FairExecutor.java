@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shares event loops between flows, each of which runs its own tasks in order, one at a time. Thread-safe.
  *
- * <p>Flows run in the order of their deadlines. A deadline is the time of queuing plus the length of two rounds in which
- * every waiting flow costs as much as this flow's previous task. So a flow of cheap tasks passes any number of expensive
- * flows, and an expensive flow still runs once its deadline is the earliest. The length also grows while a flow's queue does
- * not drain, so a flow that is never idle yields to those that are, however cheap its tasks.
+ * <p>Flows run in the order of their deadlines. A deadline is the time of queuing plus the length of two rounds in
+ * which every waiting flow costs as much as this flow's previous task. So a flow of cheap tasks passes any number of
+ * expensive flows, and an expensive flow still runs once its deadline is the earliest. The length also grows while a
+ * flow's queue does not drain, so a flow that is never idle yields to those that are, however cheap its tasks.
  */
 public final class FairExecutor {
     /** After this long, a loop polls its sockets and runs its other tasks. */
@@ -158,7 +158,10 @@ public final class FairExecutor {
             loop.scheduleNanos(getPauseNanos(), this);
         }
 
-        /** Replication has no limit per turn of the loop, so with a fixed slice it would starve the clients of a busy broker. */
+        /**
+         * Replication has no limit per turn of the loop, so with a fixed slice it would starve the clients of a busy
+         * broker.
+         */
         private long chooseSliceNanos(long waitNanos) {
             return busyTime == null ? Math.clamp(waitNanos, SLICE_NANOS, MAX_SLICE_NANOS) : SLICE_NANOS;
         }

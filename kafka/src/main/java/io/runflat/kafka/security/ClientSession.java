@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The identity, permissions and quotas of one connection. Authentication belongs to the connection's loop. The other
- * methods are thread-safe, and follow the latest image. It keeps no part of an image, which an idle connection would retain.
+ * methods are thread-safe, and follow the latest image. It keeps no part of an image, which an idle connection would
+ * retain.
  */
 public final class ClientSession {
     /** Bounds the time for which a connection is not read. The remaining delay applies after the next request. */
@@ -44,12 +45,15 @@ public final class ClientSession {
     private boolean hasFetched;
     private volatile boolean hasFetchedRecords;
     private volatile boolean fetchBypassedDeficit;
-    private volatile boolean fetchWasRefused;
+    private volatile boolean fetchWasRejected;
 
     /** Whether the next Produce request that is charged has waited for the deficit or for its reservation. */
     private boolean produceWasQueued;
 
-    /** Whether the first Produce request has waited for a deficit, and the connection has not yet served the mute after it. */
+    /**
+     * Whether the first Produce request has waited for a deficit, and the connection has not yet served the mute after
+     * it.
+     */
     private boolean isInFirstPipeline;
 
     private @Nullable ProduceReservation reservation;
@@ -153,8 +157,8 @@ public final class ClientSession {
     }
 
     /**
-     * Returns the response's {@code throttle_time_ms}, during which the connection is muted. A Produce request is charged only on
-     * the connection's loop.
+     * Returns the response's {@code throttle_time_ms}, during which the connection is muted. A Produce request is
+     * charged only on the connection's loop.
      */
     public int chargeQuota(QuotaKey.Type type, String clientId, int byteCount) {
         return (int) TimeUnit.NANOSECONDS.toMillis(
@@ -165,8 +169,8 @@ public final class ClientSession {
      * Returns the quota's limit for the bytes of a Fetch response. One second of the rate keeps each mute short.
      *
      * <p>A connection's first Fetch follows no mute, so during a deficit it gets {@link QuotaBucket#admitFirstFetch}. A
-     * consumer that times out in each mute sends no other. If the result is 0, the connection is muted until the current
-     * deficit is repaid. Only on the connection's loop.
+     * consumer that times out in each mute sends no other. If the result is 0, the connection is muted until the
+     * current deficit is repaid. Only on the connection's loop.
      */
     public long admitFetch(String clientId) {
         boolean isFirst = !hasFetched;
@@ -183,16 +187,16 @@ public final class ClientSession {
         long maxBytes = security.quotas().getBucket(limit, nowNanos).admitFirstFetch(nowNanos);
         fetchBypassedDeficit = maxBytes > 0;
         if (maxBytes == 0) {
-            fetchWasRefused = true;
+            fetchWasRejected = true;
             muteConnection(deficitNanos, 0, nowNanos);
         }
         return maxBytes;
     }
 
     /**
-     * Returns whether the request is the connection's first Produce and must wait for the deficit at its arrival, and then
-     * mutes the connection. The request calls this again after each mute. After half of its {@code timeoutMs} it may pass the
-     * deficit; see {@link QuotaBucket#tryAdmitOverdueRequest}. Only on the connection's loop.
+     * Returns whether the request is the connection's first Produce and must wait for the deficit at its arrival, and
+     * then mutes the connection. The request calls this again after each mute. After half of its {@code timeoutMs} it
+     * may pass the deficit; see {@link QuotaBucket#tryAdmitOverdueRequest}. Only on the connection's loop.
      */
     public boolean muteFirstProduce(String clientId, int byteCount, int timeoutMs) {
         ByteQuotas.Limit limit = hasProduced ? null : findLimit(QuotaKey.Type.PRODUCER_BYTE_RATE, clientId);
@@ -217,8 +221,8 @@ public final class ClientSession {
     }
 
     /**
-     * Like {@link #muteFirstProduce}, for a request whose client awaits no response. Those accumulate during a deficit and must
-     * not all pass at its end, so each reserves its bytes. If {@code isClosed}, this applies to every request.
+     * Like {@link #muteFirstProduce}, for a request whose client awaits no response. Those accumulate during a deficit
+     * and must not all pass at its end, so each reserves its bytes. If {@code isClosed}, this applies to every request.
      */
     public boolean muteUntilReservationIsDue(String clientId, int byteCount, boolean isClosed) {
         ProduceReservation current = selectReservation(clientId);
@@ -246,7 +250,10 @@ public final class ClientSession {
         return reservation;
     }
 
-    /** Reserves a closed connection's input in the quota of the last {@link #muteUntilReservationIsDue}. Only on its loop. */
+    /**
+     * Reserves a closed connection's input in the quota of the last {@link #muteUntilReservationIsDue}. Only on its
+     * loop.
+     */
     public void reserveProduceBytes(long totalBytes) {
         if (reservation != null) {
             produceWasQueued = true;
@@ -300,7 +307,7 @@ public final class ClientSession {
             if (fetchBypassedDeficit) {
                 bucket.chargeBypassingFetch(byteCount, nowNanos);
             } else {
-                bucket.chargeFirstFetch(byteCount, fetchWasRefused, nowNanos);
+                bucket.chargeFirstFetch(byteCount, fetchWasRejected, nowNanos);
             }
         }
         return chargeBytes(limit, byteCount, nowNanos);

@@ -61,11 +61,11 @@ public final class ConnectionCounter {
         int addressLimit =
                 limits.connectionCountOverrides().getOrDefault(address, limits.maxConnectionCountPerAddress());
         if (totalCount >= limits.maxConnectionCount()) {
-            logRefusal(address, "max.connections", limits.maxConnectionCount());
+            logRejection(address, "max.connections", limits.maxConnectionCount());
             return false;
         }
         if (countsByAddress.getOrDefault(address, 0) >= addressLimit) {
-            logRefusal(address, "max.connections.per.ip", addressLimit);
+            logRejection(address, "max.connections.per.ip", addressLimit);
             return false;
         }
         totalCount++;
@@ -78,7 +78,7 @@ public final class ConnectionCounter {
         countsByAddress.computeIfPresent(address, (_, count) -> count == 1 ? null : count - 1);
     }
 
-    private void logRefusal(InetAddress address, String settingName, int limit) {
+    private void logRejection(InetAddress address, String settingName, int limit) {
         long nowMs = clock.getMonotonicMs();
         if (nowMs >= nextWarningMs) {
             nextWarningMs = nowMs + WARNING_INTERVAL_MS;

@@ -44,7 +44,10 @@ record Credentials(ClusterImage image, SecurityConfig.@Nullable BootstrapUser bo
                         stored == null ? null : stored.creationVersion()));
     }
 
-    /** Returns the salt and iteration count to show to a client. Neither they nor the time taken reveal if {@code user} exists. */
+    /**
+     * Returns the salt and iteration count to show to a client. Neither they nor the time taken reveal if {@code user}
+     * exists.
+     */
     ScramCredential getParameters(String user, ScramMechanism mechanism) {
         ScramCredential decoy = createDecoy(user, mechanism);
         return Objects.requireNonNullElse(findStoredCredential(user, mechanism), decoy);
@@ -88,7 +91,9 @@ record Credentials(ClusterImage image, SecurityConfig.@Nullable BootstrapUser bo
         return Arrays.copyOf(salt.toByteArray(), form.saltBytes());
     }
 
-    /** The formation ID is random, the same on all brokers and unknown to clients, so the result is stable and opaque. */
+    /**
+     * The formation ID is random, the same on all brokers and unknown to clients, so the result is stable and opaque.
+     */
     private byte[] computeSecretHash(ScramMechanism mechanism, String text) {
         return ScramKeys.computeHmac(
                 mechanism, Long.toString(image.formationId()).getBytes(UTF_8), text);

@@ -13,7 +13,10 @@ record Login(
         ScramCredential.Key key,
         boolean usesBootstrapPassword,
         @Nullable Long creationVersion) {
-    /** Returns whether the credential was deleted, also if it was created again. A change of its password revokes nothing. */
+    /**
+     * Returns whether the credential was deleted, also if it was created again. A change of its password revokes
+     * nothing.
+     */
     boolean isRevoked(SecurityImage image) {
         if (usesBootstrapPassword) {
             return image.deletedUsers().contains(key.user());

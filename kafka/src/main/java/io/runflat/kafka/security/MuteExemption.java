@@ -3,10 +3,10 @@ package io.runflat.kafka.security;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The requests that one connection may dispatch during a quota's mute. A producer that reverses its retries and has no sequences
- * keeps its order in a handover only if its requests in flight are forwarded at once, so they must not wait in the socket.
- * Exempt requests are charged and extend the mute, in which the next request of a client that ignores {@code throttle_time_ms}
- * can time out. Owned by the connection's loop.
+ * The requests that one connection may dispatch during a quota's mute. A producer that reverses its retries and has no
+ * sequences keeps its order in a handover only if its requests in flight are forwarded at once, so they must not wait
+ * in the socket. Exempt requests are charged and extend the mute, in which the next request of a client that ignores
+ * {@code throttle_time_ms} can time out. Owned by the connection's loop.
  */
 public final class MuteExemption {
     /** The clients' default limit of requests in flight. */
@@ -32,7 +32,7 @@ public final class MuteExemption {
         requestTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     }
 
-    /** A request outside a mute renews the exemption. {@code inFlightCount} earlier requests are unanswered. */
+    /** A request outside a mute renews the exemption. {@code inFlightCount} earlier requests are pending. */
     public void recordRequest(boolean isProduce, int sizeBytes, boolean isMuted, int inFlightCount) {
         hasPipelinedProduce |= isProduce && lastRequestWasProduce && inFlightCount > 0;
         lastRequestWasProduce = isProduce;
@@ -42,8 +42,9 @@ public final class MuteExemption {
     }
 
     /**
-     * A request that arrives after the throttled response was either in transit, or its client ignores the throttle time. It is
-     * exempt only within the default pipeline of a client that has pipelined, or while {@code muteNanos} is far below its timeout.
+     * A request that arrives after the throttled response was either in transit, or its client ignores the throttle
+     * time. It is exempt only within the default pipeline of a client that has pipelined, or while {@code muteNanos} is
+     * far below its timeout.
      */
     public boolean admitsRequest(long muteNanos, int inFlightCount) {
         boolean isThrottledRequestInFlight = inFlightCount >= requestCount;

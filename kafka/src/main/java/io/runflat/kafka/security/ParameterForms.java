@@ -35,7 +35,10 @@ public final class ParameterForms {
     private Map<ScramCredential.Key, ScramCredential> lastCredentials = Map.of();
     private Map<ScramMechanism, Set<Form>> formsByMechanism = Map.of();
 
-    /** Returns the form with the highest hash under the secret {@code seed}, which changes for few seeds when a form appears. */
+    /**
+     * Returns the form with the highest hash under the secret {@code seed}, which changes for few seeds when a form
+     * appears.
+     */
     Form chooseForm(Map<ScramCredential.Key, ScramCredential> credentials, ScramMechanism mechanism, long seed) {
         return getForms(credentials, mechanism).stream()
                 .max(Comparator.comparingLong(form -> form.computeHash(seed)))

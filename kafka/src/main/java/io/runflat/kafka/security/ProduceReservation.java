@@ -1,8 +1,9 @@
 package io.runflat.kafka.security;
 
 /**
- * The bytes of one connection's waiting Produce requests that are already charged to {@code limit}. A request is due when the
- * bytes that were charged before it are repaid, so later requests cannot starve it. Owned by the connection's loop.
+ * The bytes of one connection's waiting Produce requests that are already charged to {@code limit}. A request is due
+ * when the bytes that were charged before it are repaid, so later requests cannot starve it. Owned by the connection's
+ * loop.
  */
 final class ProduceReservation {
     private static final double NANOS_PER_SECOND = 1e9;

@@ -4,8 +4,9 @@ import io.runflat.common.TokenBucket;
 import io.runflat.metadata.security.QuotaKey;
 
 /**
- * The balance of one quota. A mute paces the requests of established connections, but not a connection's first request or
- * the input of a closed one. During a deficit, each of these two classes is entitled to half of the rate. Thread-safe.
+ * The balance of one quota. A mute paces the requests of established connections, but not a connection's first request
+ * or the input of a closed one. During a deficit, each of these two classes is entitled to half of the rate.
+ * Thread-safe.
  */
 final class QuotaBucket {
     private static final double GUARANTEED_RATE_FRACTION = 0.5;
@@ -27,8 +28,8 @@ final class QuotaBucket {
 
     private long pipelineDueNanos;
 
-    /** The connections whose first Fetch was refused since the last bypass, and that have received no records yet. */
-    private long refusedFetchCount;
+    /** The connections whose first Fetch was rejected since the last bypass, and that have received no records yet. */
+    private long rejectedFetchCount;
 
     QuotaBucket(QuotaKey.Type type, long bytesPerSecond, long nowNanos) {
         this.rate = (double) bytesPerSecond;
@@ -70,12 +71,18 @@ final class QuotaBucket {
         return Math.min(deficitNanos, Math.max(earlierNanos + fullRateNanos, guaranteedRateNanos));
     }
 
-    /** Returns 0 if a first Produce request that would time out may bypass the deficit, or else the time until the next one may. */
+    /**
+     * Returns 0 if a first Produce request that would time out may bypass the deficit, or else the time until the next
+     * one may.
+     */
     long tryAdmitOverdueRequest(int byteCount, long nowNanos) {
         return bypassBytes.tryConsumeTokens(byteCount, nowNanos) ? 0 : Math.max(bypassBytes.getWaitNanos(nowNanos), 1);
     }
 
-    /** Returns the time until the last {@link #chargeBypassingProduce} is repaid. A first request that is due also waits for that. */
+    /**
+     * Returns the time until the last {@link #chargeBypassingProduce} is repaid. A first request that is due also waits
+     * for that.
+     */
     synchronized long getPipelineDeficitNanos(long nowNanos) {
         return Math.clamp(pipelineDueNanos - nowNanos, 0, allBytes.getWaitNanos(nowNanos));
     }
@@ -86,32 +93,35 @@ final class QuotaBucket {
     }
 
     /**
-     * Returns how many bytes a connection's first Fetch may get in spite of a deficit, or 0 if it is refused. It leaves half of
-     * the balance, so that one reconnecting consumer does not starve another.
+     * Returns how many bytes a connection's first Fetch may get in spite of a deficit, or 0 if it is rejected. It
+     * leaves half of the balance, so that one reconnecting consumer does not starve another.
      */
     synchronized long admitFirstFetch(long nowNanos) {
         long maxBytes = (long) Math.max(bypassBytes.getBalance(nowNanos) / 2, 0);
         if (maxBytes == 0) {
-            refusedFetchCount++;
+            rejectedFetchCount++;
         }
         return maxBytes;
     }
 
-    /** Counts a first response with records that {@link #admitFirstFetch} has admitted, in addition to {@link #chargeBytes}. */
+    /**
+     * Counts a first response with records that {@link #admitFirstFetch} has admitted, in addition to
+     * {@link #chargeBytes}.
+     */
     synchronized void chargeBypassingFetch(int byteCount, long nowNanos) {
-        refusedFetchCount = 0;
+        rejectedFetchCount = 0;
         bypassBytes.consumeTokens(byteCount, nowNanos);
     }
 
     /**
-     * Like {@link #chargeBypassingFetch}, for any other first response with records. These can exceed the guaranteed rate
-     * indefinitely, so they take only a balance for which no refused consumer waits.
+     * Like {@link #chargeBypassingFetch}, for any other first response with records. These can exceed the guaranteed
+     * rate indefinitely, so they take only a balance for which no rejected consumer waits.
      */
-    synchronized void chargeFirstFetch(int byteCount, boolean wasRefused, long nowNanos) {
-        if (wasRefused && refusedFetchCount > 0) {
-            refusedFetchCount--;
+    synchronized void chargeFirstFetch(int byteCount, boolean wasRejected, long nowNanos) {
+        if (wasRejected && rejectedFetchCount > 0) {
+            rejectedFetchCount--;
         }
-        if (refusedFetchCount == 0) {
+        if (rejectedFetchCount == 0) {
             bypassBytes.tryConsumeTokens(byteCount, nowNanos);
         }
     }

@@ -19,7 +19,9 @@ final class ScramExchange implements SaslExchange {
     private static final Pattern FINAL_MESSAGE = Pattern.compile(
             "(?<signed>c=(?<binding>[^,]+),r=(?<nonce>[^,]+)(?:,.*)?),p=(?<proof>[A-Za-z0-9+/]+={0,2})");
 
-    /** Fits the longest user name twice, with every character escaped. The exchange keeps this much before the login. */
+    /**
+     * Fits the longest user name twice, with every character escaped. The exchange keeps this much before the login.
+     */
     private static final int MAX_FIRST_MESSAGE_BYTES = 4096;
 
     /** Stock clients send up to 44 characters. */

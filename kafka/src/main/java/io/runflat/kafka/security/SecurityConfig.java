@@ -61,7 +61,9 @@ public record SecurityConfig(
                 new Limits(Integer.MAX_VALUE, Integer.MAX_VALUE, Map.of(), 16 * 1024, 10_000, 100, 0);
     }
 
-    /** ACLs exist only if some broker has authorization enabled, so a broker that lacks the settings enforces them too. */
+    /**
+     * ACLs exist only if some broker has authorization enabled, so a broker that lacks the settings enforces them too.
+     */
     public boolean isAuthorizing(AclSet acls) {
         return authorizationEnabled || !acls.getAcls().isEmpty();
     }

@@ -4,8 +4,8 @@ import io.runflat.common.Clock;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The end of a SASL session under {@code connections.max.reauth.ms}. A muted connection is not read, so the requests that
- * its client sent in time, and the renewal behind them, are dispatched late. Thread-safe.
+ * The end of a SASL session under {@code connections.max.reauth.ms}. A muted connection is not read, so the requests
+ * that its client sent in time, and the renewal behind them, are dispatched late. Thread-safe.
  */
 final class SessionExpiry {
     /** The time for dispatching the waiting requests after a mute. */

@@ -60,7 +60,7 @@ class GroupApisFuzzTest extends FuzzTest {
             ApiMessage request = api.key.messageType.newRequest();
             try {
                 request.read(new ByteBufferAccessor(ByteBuffer.wrap(message.payload())), api.version);
-                // The client encodes the request again, which refuses unordered tagged fields.
+                // The client encodes the request again, which rejects unordered tagged fields.
                 MessageUtil.toByteBufferAccessor(request, api.version);
             } catch (RuntimeException _) {
                 return;

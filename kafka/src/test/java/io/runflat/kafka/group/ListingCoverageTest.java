@@ -24,7 +24,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A client concatenates one listing per broker. Brokers 0 to 2 have replicas, and broker 0 coordinates the only group at first. */
+/**
+ * A client concatenates one listing per broker. Brokers 0 to 2 have replicas, and broker 0 coordinates the only group
+ * at first.
+ */
 class ListingCoverageTest {
     private final GroupCluster cluster = new GroupCluster(1);
     private final Map<Integer, WireClient> connections = new HashMap<>();

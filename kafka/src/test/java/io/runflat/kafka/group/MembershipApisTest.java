@@ -131,7 +131,7 @@ class MembershipApisTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 6})
-    void refusesOtherKeyTypesWithoutRetry(int version) {
+    void rejectsOtherKeyTypesWithoutRetry(int version) {
         assertThat(findCoordinator(1, version).errorMessage()).contains("does not support transactions");
         assertThat(findCoordinator(1, version).errorCode()).isEqualTo(Errors.CLUSTER_AUTHORIZATION_FAILED.code());
         assertThat(findCoordinator(2, version).errorMessage()).contains("does not support share groups");
@@ -139,7 +139,7 @@ class MembershipApisTest {
     }
 
     @Test
-    void refusesAJoinWithTooManyProtocols() {
+    void rejectsAJoinWithTooManyProtocols() {
         JoinGroupRequestData request = new JoinGroupRequestData()
                 .setGroupId("group")
                 .setProtocolType("consumer")
@@ -153,7 +153,7 @@ class MembershipApisTest {
     }
 
     @Test
-    void refusesEmptyGroupId() {
+    void rejectsEmptyGroupId() {
         assertThat(joinGroup(createJoin().setGroupId(""), 9).errorCode()).isEqualTo(Errors.INVALID_GROUP_ID.code());
     }
 
@@ -333,7 +333,7 @@ class MembershipApisTest {
     }
 
     @Test
-    void answersRequestWithoutGroups() {
+    void respondsToRequestWithoutGroups() {
         assertThat(client.sendRequest(new DescribeGroupsRequestData(), 6, DescribeGroupsResponseData.class)
                         .groups())
                 .isEmpty();

@@ -53,7 +53,7 @@ class OffsetApisTest {
     private final WireClient client = new WireClient(cluster, 0);
 
     @Test
-    void answersRetriablyIfTheOffsetsDoNotFitIntoMemory() {
+    void respondsRetriablyIfTheOffsetsDoNotFitIntoMemory() {
         OffsetFetchRequestData request = new OffsetFetchRequestData();
         for (int index = 0; index <= RequestContext.MAX_INLINE_ITEM_COUNT; index++) {
             var partition = new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(1);
@@ -161,7 +161,9 @@ class OffsetApisTest {
         });
     }
 
-    /** A client that is not a member commits leader epoch 7 of the deleted topic. The successor's epochs start above it. */
+    /**
+     * A client that is not a member commits leader epoch 7 of the deleted topic. The successor's epochs start above it.
+     */
     @Test
     @ExpectedToFail(value = "old-position-committed-to-recreated-topic", withExceptions = AssertionError.class)
     void positionInADeletedTopicIsNotCommittedToItsSuccessor() {
@@ -190,14 +192,14 @@ class OffsetApisTest {
 
     @Test
     void dropsLateCommitBehindOneOfAnotherPartition() {
-        WireClient silentClient = new WireClient(cluster, 0);
+        WireClient idleClient = new WireClient(cluster, 0);
         cluster.runForMs(30_000);
         commitOffsets(9, "", 0);
         cluster.runForMs(1_000);
-        silentClient.closeTimeNanos = silentClient.getMonotonicNanos();
+        idleClient.closeTimeNanos = idleClient.getMonotonicNanos();
 
-        commitPartition(silentClient, 1, 40);
-        commitPartition(silentClient, 0, 41);
+        commitPartition(idleClient, 1, 40);
+        commitPartition(idleClient, 0, 41);
 
         assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(42);
     }
@@ -215,16 +217,16 @@ class OffsetApisTest {
     }
 
     private void assertCommitBehindAHeartbeatIsDropped(long commitDelayMs, long closeDelayMs) {
-        WireClient silentClient = new WireClient(cluster, 0);
+        WireClient idleClient = new WireClient(cluster, 0);
         cluster.runForMs(30_000);
         commitOffsets(9, "", 0);
         cluster.runForMs(1_000);
-        silentClient.sendRequest(new HeartbeatRequestData().setGroupId(GROUP_ID), 4, HeartbeatResponseData.class);
+        idleClient.sendRequest(new HeartbeatRequestData().setGroupId(GROUP_ID), 4, HeartbeatResponseData.class);
         cluster.runForMs(commitDelayMs);
-        silentClient.closeTimeNanos = silentClient.getMonotonicNanos()
-                + Duration.ofMillis(closeDelayMs).toNanos();
+        idleClient.closeTimeNanos =
+                idleClient.getMonotonicNanos() + Duration.ofMillis(closeDelayMs).toNanos();
 
-        commitPartition(silentClient, 0, 40);
+        commitPartition(idleClient, 0, 40);
 
         assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(42);
     }
@@ -275,7 +277,10 @@ class OffsetApisTest {
         assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(-1);
     }
 
-    /** Runs {@code foreignWrite} between two writes of the returned client, whose requests have waited in the socket for 4 s. */
+    /**
+     * Runs {@code foreignWrite} between two writes of the returned client, whose requests have waited in the socket for
+     * 4 s.
+     */
     private WireClient interleaveWrite(Runnable foreignWrite) {
         WireClient pipeliningClient = new WireClient(cluster, 0);
         cluster.runForMs(5_000);
@@ -330,13 +335,13 @@ class OffsetApisTest {
         "OFFSET_DELETE, 0, 42", "OFFSET_DELETE, 200, 42", "OFFSET_DELETE, 30000, -1"
     })
     void deletionBehindALaterCommitNeedsAWaitingClient(ApiKeys apiKey, long closeDelayMs, long expectedOffset) {
-        WireClient silentClient = new WireClient(cluster, 0);
+        WireClient idleClient = new WireClient(cluster, 0);
         cluster.runForMs(30_000);
         commitOffsets(9, "", 0);
-        silentClient.closeTimeNanos = silentClient.getMonotonicNanos()
-                + Duration.ofMillis(closeDelayMs).toNanos();
+        idleClient.closeTimeNanos =
+                idleClient.getMonotonicNanos() + Duration.ofMillis(closeDelayMs).toNanos();
 
-        sendDeletion(silentClient, apiKey);
+        sendDeletion(idleClient, apiKey);
 
         assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(expectedOffset);
     }
@@ -360,13 +365,13 @@ class OffsetApisTest {
     void lateCommitDoesNotRestoreADeletedOffset(ApiKeys apiKey) {
         commitOffsets(9, "", 0);
         cluster.runForMs(1_000);
-        WireClient silentClient = new WireClient(cluster, 0);
+        WireClient idleClient = new WireClient(cluster, 0);
         cluster.runForMs(30_000);
         sendDeletion(client, apiKey);
-        silentClient.closeTimeNanos =
-                silentClient.getMonotonicNanos() + Duration.ofMillis(200).toNanos();
+        idleClient.closeTimeNanos =
+                idleClient.getMonotonicNanos() + Duration.ofMillis(200).toNanos();
 
-        commitPartition(silentClient, 0, 40);
+        commitPartition(idleClient, 0, 40);
 
         assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(-1);
     }
@@ -376,15 +381,15 @@ class OffsetApisTest {
         commitOffsets(9, "", 0);
         int otherBrokerId = cluster.addBroker();
         cluster.runForMs(1_000);
-        WireClient silentClient = new WireClient(cluster, 0);
+        WireClient idleClient = new WireClient(cluster, 0);
         cluster.moveCoordinator(otherBrokerId);
         cluster.runForMs(5_000);
         sendDeletion(new WireClient(cluster, otherBrokerId), ApiKeys.DELETE_GROUPS);
         cluster.moveCoordinator(0);
         cluster.runForMs(5_000);
-        silentClient.closeTimeNanos = silentClient.getMonotonicNanos();
+        idleClient.closeTimeNanos = idleClient.getMonotonicNanos();
 
-        commitPartition(silentClient, 0, 40);
+        commitPartition(idleClient, 0, 40);
 
         assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(-1);
     }
@@ -403,14 +408,14 @@ class OffsetApisTest {
         sender.sendRequest(request, 0, OffsetDeleteResponseData.class);
     }
 
-    /** Commits offset 42, and then offsets 40 and 41 on a connection that was silent meanwhile. */
+    /** Commits offset 42, and then offsets 40 and 41 on a connection that was unresponsive meanwhile. */
     private void commitBehindAnotherConnection(Duration closeDelay) {
-        WireClient silentClient = new WireClient(cluster, 0);
+        WireClient idleClient = new WireClient(cluster, 0);
         cluster.runForMs(30_000);
         commitOffsets(9, "", 0);
-        silentClient.closeTimeNanos = silentClient.getMonotonicNanos() + closeDelay.toNanos();
-        commitPartition(silentClient, 0, 40);
-        commitPartition(silentClient, 0, 41);
+        idleClient.closeTimeNanos = idleClient.getMonotonicNanos() + closeDelay.toNanos();
+        commitPartition(idleClient, 0, 40);
+        commitPartition(idleClient, 0, 41);
     }
 
     private static void commitPartition(WireClient sender, int partitionIndex, long offset) {

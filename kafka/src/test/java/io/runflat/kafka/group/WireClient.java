@@ -1,15 +1,15 @@
 package io.runflat.kafka.group;
 
 import io.runflat.common.EventLoop;
-import io.runflat.controller.client.ArrivalInterval;
-import io.runflat.controller.client.RequestOrigin;
+import io.runflat.control.protocol.ArrivalInterval;
+import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.groups.GroupCluster;
 import io.runflat.groups.model.CommitOrigin;
 import io.runflat.groups.model.CommitPeriod;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
-import io.runflat.kafka.network.ConnectionSilence;
+import io.runflat.kafka.connection.ConnectionIdleTime;
 import io.runflat.kafka.protocol.ClientSoftware;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -30,7 +30,7 @@ final class WireClient {
 
     private final Object connectionKey = new Object();
     private final CommitPeriod commitPeriod = new CommitPeriod();
-    private final ConnectionSilence silence;
+    private final ConnectionIdleTime idleTime;
     private final long acceptTimeNanos;
     Permissions permissions = Permissions.UNRESTRICTED;
     boolean heapAvailable = true;
@@ -43,7 +43,7 @@ final class WireClient {
         this.cluster = cluster;
         this.brokerId = brokerId;
         this.acceptTimeNanos = getMonotonicNanos();
-        this.silence = new ConnectionSilence(acceptTimeNanos, 0);
+        this.idleTime = new ConnectionIdleTime(acceptTimeNanos, 0);
         new GroupApis(cluster.getBroker(brokerId), cluster.getShards(brokerId)).registerHandlers(registry);
     }
 
@@ -58,12 +58,12 @@ final class WireClient {
             throw new AssertionError(api.key() + " version " + version + " is not registered");
         }
         ApiMessage received = transcodeMessage(request, api.key().messageType.newRequest(), (short) version);
-        silence.recordRead(getMonotonicNanos());
-        silence.recordRequest(api.key());
+        idleTime.recordRead(getMonotonicNanos());
+        idleTime.recordRequest(api.key());
         ApiMessage response = cluster.awaitResult(GroupCluster.<ApiMessage>startCall(
                 callback -> api.handler().accept(received, new Context((short) version, callback))));
         if (getMonotonicNanos() < closeTimeNanos) {
-            silence.recordResponse(api.key(), getMonotonicNanos(), 0);
+            idleTime.recordResponse(api.key(), getMonotonicNanos(), 0);
         }
         return responseType.cast(
                 transcodeMessage(response, api.key().messageType.newResponse(), (short) version));
@@ -123,7 +123,7 @@ final class WireClient {
             return new RequestOrigin(
                     nowNanos,
                     new ArrivalInterval(nowNanos - readDelayNanos, nowNanos),
-                    silence.getLengthNanos(),
+                    idleTime.getLengthNanos(),
                     0,
                     acceptTimeNanos,
                     () -> getMonotonicNanos() < closeTimeNanos);
@@ -131,7 +131,7 @@ final class WireClient {
 
         @Override
         public CommitOrigin getCommitOrigin() {
-            return new CommitOrigin(getOrigin(), commitPeriod, silence.getMinSendTimeNanos());
+            return new CommitOrigin(getOrigin(), commitPeriod, idleTime.getMinSendTimeNanos());
         }
 
         @Override

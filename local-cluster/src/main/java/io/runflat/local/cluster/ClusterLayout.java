@@ -15,8 +15,8 @@ import org.apache.kafka.common.Uuid;
 /**
  * The part of a cluster's configuration that is fixed when its directory is first used.
  *
- * <p>Brokers have IDs from 1 and controllers from {@link #FIRST_CONTROLLER_ID}. Ports are consecutive from {@code
- * basePort}: client listeners, then inter-broker listeners, then controllers.
+ * <p>Brokers have IDs from 1 and controllers from {@link #FIRST_CONTROLLER_ID}. Ports are consecutive from
+ * {@code basePort}: client listeners, then inter-broker listeners, then controllers.
  */
 public record ClusterLayout(Path directory, String clusterId, int brokerCount, int controllerCount, int basePort) {
     public static final int FIRST_CONTROLLER_ID = 1001;

@@ -111,7 +111,9 @@ public final class ClusterOptions {
         return this;
     }
 
-    /** Sets the machine size that each broker assumes. By default the brokers share half the memory, up to 4 GiB each. */
+    /**
+     * Sets the machine size that each broker assumes. By default the brokers share half the memory, up to 4 GiB each.
+     */
     public ClusterOptions setBrokerMemoryBytes(long brokerMemoryBytes) {
         this.brokerMemoryBytes = brokerMemoryBytes;
         return this;

@@ -31,7 +31,7 @@ public final class LocalCluster implements AutoCloseable {
     private final ClusterOptions options;
     private final ClusterLayout layout;
     private final List<Node> nodes;
-    private final Map<Integer, NodeProcess> processes = new ConcurrentHashMap<>();
+    private final Map<Integer, LocalNodeProcess> processes = new ConcurrentHashMap<>();
     private final Map<Integer, Duration> earlierCpuTimes = new ConcurrentHashMap<>();
     private boolean isClosed;
 
@@ -39,7 +39,8 @@ public final class LocalCluster implements AutoCloseable {
         this.options = options;
         this.layout = layout;
         this.nodes = layout.listNodes();
-        nodes.forEach(node -> NodeProcess.findProcess(node).ifPresent(process -> processes.put(node.id(), process)));
+        nodes.forEach(
+                node -> LocalNodeProcess.findProcess(node).ifPresent(process -> processes.put(node.id(), process)));
         if (!options.isDetached) {
             Runtime.getRuntime().addShutdownHook(new Thread(this::requestKillOfAll, "local-cluster-shutdown"));
         }
@@ -131,7 +132,7 @@ public final class LocalCluster implements AutoCloseable {
                 throw new CommandException("Cannot start " + node.getName() + ": the cluster is closed");
             }
             layout.saveLayout();
-            processes.put(nodeId, NodeProcess.startProcess(node, builder.command(command)));
+            processes.put(nodeId, LocalNodeProcess.startProcess(node, builder.command(command)));
         }
     }
 
@@ -174,9 +175,9 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Sends SIGKILL to all the nodes before it waits for any. */
     public void killNodes(Collection<Integer> nodeIds) {
-        List<NodeProcess> running = prepareForExit(nodeIds);
-        running.forEach(NodeProcess::requestKill);
-        running.forEach(NodeProcess::killProcess);
+        List<LocalNodeProcess> running = prepareForExit(nodeIds);
+        running.forEach(LocalNodeProcess::requestKill);
+        running.forEach(LocalNodeProcess::killProcess);
     }
 
     public void killAllNodes() {
@@ -225,7 +226,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public boolean isPaused(int nodeId) {
-        return findRunningProcess(nodeId).filter(NodeProcess::isPaused).isPresent();
+        return findRunningProcess(nodeId).filter(LocalNodeProcess::isPaused).isPresent();
     }
 
     /** Returns whether the node is running and has reported since its start that it is serving. */
@@ -252,12 +253,14 @@ public final class LocalCluster implements AutoCloseable {
     public Duration getCpuTime(int nodeId) {
         return earlierCpuTimes
                 .getOrDefault(nodeId, Duration.ZERO)
-                .plus(findRunningProcess(nodeId).map(NodeProcess::getCpuTime).orElse(Duration.ZERO));
+                .plus(findRunningProcess(nodeId)
+                        .map(LocalNodeProcess::getCpuTime)
+                        .orElse(Duration.ZERO));
     }
 
     /** Returns the node's anonymous resident memory, or 0 if it is not running. */
     public long getMemoryBytes(int nodeId) {
-        return findRunningProcess(nodeId).map(NodeProcess::readMemoryBytes).orElse(0L);
+        return findRunningProcess(nodeId).map(LocalNodeProcess::readMemoryBytes).orElse(0L);
     }
 
     /** Kills every node and keeps the files. */
@@ -269,29 +272,29 @@ public final class LocalCluster implements AutoCloseable {
 
     private synchronized void requestKillOfAll() {
         isClosed = true;
-        processes.values().forEach(NodeProcess::requestKill);
+        processes.values().forEach(LocalNodeProcess::requestKill);
     }
 
     private boolean stopNodes(Collection<Integer> nodeIds) {
-        List<NodeProcess> running = prepareForExit(nodeIds);
-        running.forEach(NodeProcess::requestStop);
+        List<LocalNodeProcess> running = prepareForExit(nodeIds);
+        running.forEach(LocalNodeProcess::requestStop);
         boolean haveExited =
-                Waits.waitUntil(STOP_TIMEOUT, () -> running.stream().noneMatch(NodeProcess::isRunning));
-        running.forEach(NodeProcess::killProcess);
+                Waits.waitUntil(STOP_TIMEOUT, () -> running.stream().noneMatch(LocalNodeProcess::isRunning));
+        running.forEach(LocalNodeProcess::killProcess);
         return haveExited;
     }
 
-    private List<NodeProcess> prepareForExit(Collection<Integer> nodeIds) {
+    private List<LocalNodeProcess> prepareForExit(Collection<Integer> nodeIds) {
         nodeIds.forEach(id -> earlierCpuTimes.put(getNode(id).id(), getCpuTime(id)));
         return nodeIds.stream().flatMap(id -> findRunningProcess(id).stream()).toList();
     }
 
-    private Optional<NodeProcess> findRunningProcess(int nodeId) {
-        return Optional.ofNullable(processes.get(nodeId)).filter(NodeProcess::isRunning);
+    private Optional<LocalNodeProcess> findRunningProcess(int nodeId) {
+        return Optional.ofNullable(processes.get(nodeId)).filter(LocalNodeProcess::isRunning);
     }
 
-    private NodeProcess getProcess(int nodeId) {
-        NodeProcess process = processes.get(nodeId);
+    private LocalNodeProcess getProcess(int nodeId) {
+        LocalNodeProcess process = processes.get(nodeId);
         if (process == null) {
             throw new CommandException(getNode(nodeId).getName() + " has not been started");
         }
@@ -309,7 +312,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void checkHasNotExited(int nodeId) {
-        NodeProcess process = getProcess(nodeId);
+        LocalNodeProcess process = getProcess(nodeId);
         if (!process.isRunning()) {
             throw new CommandException(getNode(nodeId).getName() + " exited"
                     + process.findExitCode().map(code -> " with code " + code).orElse("") + " during start-up. "

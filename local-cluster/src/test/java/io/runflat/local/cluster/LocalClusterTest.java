@@ -68,7 +68,7 @@ class LocalClusterTest {
     }
 
     @Test
-    void refusesAnotherLayoutInTheSameDirectory() {
+    void rejectsAnotherLayoutInTheSameDirectory() {
         LocalCluster.startCluster(options).close();
         assertThatThrownBy(() -> LocalCluster.startCluster(options.setBrokerCount(4)))
                 .hasMessageContaining("holds a cluster of 3 brokers");

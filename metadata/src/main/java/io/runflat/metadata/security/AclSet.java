@@ -13,7 +13,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The ACLs of a cluster, indexed so that a decision visits only the client's ACLs on the matching patterns. Immutable. */
+/**
+ * The ACLs of a cluster, indexed so that a decision visits only the client's ACLs on the matching patterns. Immutable.
+ */
 public final class AclSet {
     public static final AclSet EMPTY = new AclSet(List.of());
 

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * What RFC 5802 lets a server store. It verifies a password but does not suffice to log in.
  *
  * @param revision above that of the user's older credentials; null counts as 0
- * @param creationVersion the metadata version that added the credential, which a replacement keeps; null if a controller of
- *     an earlier release wrote it
+ * @param creationVersion the metadata version that added the credential, which a replacement keeps; null if a
+ *     controller of an earlier release wrote it
  */
 public record ScramCredential(
         int iterationCount,

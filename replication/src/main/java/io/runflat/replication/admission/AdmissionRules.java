@@ -6,7 +6,7 @@ import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
 import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.PartitionError;
-import io.runflat.replication.RefusalHistory.Refusal;
+import io.runflat.replication.RejectionHistory.Rejection;
 import io.runflat.replication.RetryOrder;
 import io.runflat.replication.admission.Decision.Append;
 import io.runflat.replication.admission.Decision.Duplicate;
@@ -24,9 +24,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides whether a batch is appended, is a duplicate, waits or is rejected. Changes neither the log nor any history. */
+/**
+ * Decides whether a batch is appended, is a duplicate, waits or is rejected. Changes neither the log nor any history.
+ */
 public final class AdmissionRules {
-    /** The second attempt would suffice, but librdkafka's threads can send a batch ahead of a retry when a leader changes. */
+    /**
+     * The second attempt would suffice, but librdkafka's threads can send a batch ahead of a retry when a leader
+     * changes.
+     */
     public static final int REQUIRED_ATTEMPT_COUNT = 3;
 
     /** Lets a deposed leader learn of its successor, which may have acknowledged the missing batches. */
@@ -78,7 +83,7 @@ public final class AdmissionRules {
         }
         if ((leader == null || !batch.isForwardable()) && batch.overtakesRetry()) {
             CodeProbes.recordHit("replication.pipelined_batch_refused");
-            return leader == null ? NOT_LEADER : new Reject(PartitionError.EARLIER_BATCH_REFUSED);
+            return leader == null ? NOT_LEADER : new Reject(PartitionError.EARLIER_BATCH_REJECTED);
         }
         if (leader == null) {
             return isLeadershipExpected.getAsBoolean() && canWait(batch, SHORT_WAIT_MS)
@@ -213,7 +218,10 @@ public final class AdmissionRules {
                 && replica.getStore().hasCapacity(batch.length);
     }
 
-    /** While the handover is deferred for the order of some producers, the batches of the others may use the memory reserve. */
+    /**
+     * While the handover is deferred for the order of some producers, the batches of the others may use the memory
+     * reserve.
+     */
     private boolean hasMemory(IncomingBatch batch, Leader leader, WaitingBatches earlier) {
         return hasUnreservedMemory(batch, earlier)
                 || (leader.isHandoverDeferred()
@@ -222,17 +230,17 @@ public final class AdmissionRules {
     }
 
     /**
-     * Returns null if a batch that is not next in sequence may be appended. The oldest batch of an unknown producer may:
-     * the producer has expired, or the topic was recreated. So may a batch whose predecessor is found in the log.
+     * Returns null if a batch that is not next in sequence may be appended. The oldest batch of an unknown producer
+     * may: the producer has expired, or the topic was recreated. So may a batch whose predecessor is found in the log.
      *
      * <p>While an earlier batch is unacknowledged, only a retriable error is safe. After a sequence error, librdkafka
-     * renumbers its unacknowledged batches of all partitions, which duplicates those that were appended. After a success,
-     * it reports all earlier batches as delivered.
+     * renumbers its unacknowledged batches of all partitions, which duplicates those that were appended. After a
+     * success, it reports all earlier batches as delivered.
      */
     private @Nullable Decision checkGap(
             IncomingBatch batch, long classification, Leader leader, WaitingBatches earlier) {
         boolean isUnknownProducer = classification == ProducerHistory.UNKNOWN_PRODUCER;
-        // The previous leader may still be refusing the predecessor. The Java producer needs the response to one retry
+        // The previous leader may still be rejecting the predecessor. The Java producer needs the response to one retry
         // before it sends the next, so the wait is shorter once it delays such a response.
         if (!isUnknownProducer
                 && batch.arrivalTimeMs < leader.getStartTimeMs() + ELECTION_PERIOD_MS
@@ -247,9 +255,9 @@ public final class AdmissionRules {
             return null;
         }
         AppendOrigin origin = batch.origin;
-        Refusal attempts = origin == null
+        Rejection attempts = origin == null
                 ? null
-                : origin.refusals().findAttempts(replica.getId(), batch.identity, leader.getEpoch());
+                : origin.rejections().findAttempts(replica.getId(), batch.identity, leader.getEpoch());
         if (origin == null || attempts == null || attempts.attemptCount() + 1 < REQUIRED_ATTEMPT_COUNT) {
             CodeProbes.recordHit(isUnknownProducer ? "replication.unknown_producer" : "replication.new_sequence_gap");
             return NOT_LEADER;
@@ -267,9 +275,9 @@ public final class AdmissionRules {
     }
 
     /**
-     * Returns null unless the batch would overtake a refused one of a client that reverses its retries. That client sends its
-     * earlier batches only while this one is in flight, so it is held. The refusal then frees the connection for the next attempt,
-     * by which their backoffs have ended.
+     * Returns null unless the batch would overtake a rejected one of a client that reverses its retries. That client
+     * sends its earlier batches only while this one is in flight, so it is held. The rejection then frees the
+     * connection for the next attempt, by which their backoffs have ended.
      */
     private @Nullable Decision checkRetryOrder(IncomingBatch batch) {
         RetryOrder order = batch.findRetryOrder();
@@ -284,13 +292,13 @@ public final class AdmissionRules {
             }
             if (!isRetry || order.getMaxOvertakeCount() < REQUIRED_ATTEMPT_COUNT - 1) {
                 CodeProbes.recordHit("replication.pipelined_batch_refused");
-                return new Reject(PartitionError.EARLIER_BATCH_REFUSED);
+                return new Reject(PartitionError.EARLIER_BATCH_REJECTED);
             }
         }
         if (!order.hasHeldPredecessor(checksum)) {
             return null;
         }
-        return canWait(batch, LONG_WAIT_MS) ? Wait.PREDECESSOR : new Reject(PartitionError.EARLIER_BATCH_REFUSED);
+        return canWait(batch, LONG_WAIT_MS) ? Wait.PREDECESSOR : new Reject(PartitionError.EARLIER_BATCH_REJECTED);
     }
 
     private boolean canWait(IncomingBatch batch, long limitMs) {

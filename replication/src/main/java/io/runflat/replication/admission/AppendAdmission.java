@@ -5,7 +5,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.PartitionError;
-import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.RejectionHistory;
 import io.runflat.replication.admission.Decision.Append;
 import io.runflat.replication.admission.Decision.Duplicate;
 import io.runflat.replication.admission.Decision.Redirect;
@@ -23,8 +23,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The only path into a partition's log for new batches, in any role. It asks {@link AdmissionRules} about each batch, in
- * the order of its connection, and carries out the decision. Owned by the replica's shard.
+ * The only path into a partition's log for new batches, in any role. It asks {@link AdmissionRules} about each batch,
+ * in the order of its connection, and carries out the decision. Owned by the replica's shard.
  */
 public final class AppendAdmission {
     private final ReplicaState replica;
@@ -123,7 +123,7 @@ public final class AppendAdmission {
                 return holdBatch(batch, reason);
             }
             case Reject(PartitionError error) ->
-                batch.rejectBatch(error, leader == null ? RefusalHistory.NO_EPOCH : leader.getEpoch());
+                batch.rejectBatch(error, leader == null ? RejectionHistory.NO_EPOCH : leader.getEpoch());
             case Append append -> appendBatch(batch, append.leader());
             case Duplicate duplicate -> {
                 if (batch.isForwardable()) {

@@ -11,7 +11,7 @@ import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.ClientActivity;
 import io.runflat.replication.PartitionError;
-import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.RejectionHistory;
 import io.runflat.replication.protocol.ForwardingMessages;
 import io.runflat.replication.protocol.ForwardingMessages.Conditions;
 import io.runflat.replication.protocol.ForwardingMessages.Request;
@@ -28,15 +28,15 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses the batches for which this broker is not the leader. Owned by the shard's event loop.
+ * Rejects the batches for which this broker is not the leader. Owned by the shard's event loop.
  *
- * <p>The Java producer retries refused batches in reverse order unless they have sequences, and only a refusal tells it
- * of the new leader. So such batches are first stored on that leader, in order, and then refused. The leader recognizes
- * their retries; see {@link io.runflat.replication.state.AwaitedRetries}.
+ * <p>The Java producer retries rejected batches in reverse order unless they have sequences, and only a rejection tells
+ * it of the new leader. So such batches are first stored on that leader, in order, and then rejected. The leader
+ * recognizes their retries; see {@link io.runflat.replication.state.AwaitedRetries}.
  *
- * <p>A batch that arrives after its retry would be a second copy. So a batch is sent only while its client waits for it, the
- * leader bounds its time in transit, and within that time the leader recognizes a retry that came first; see {@link
- * ForwardingRaces}.
+ * <p>A batch that arrives after its retry would be a second copy. So a batch is sent only while its client waits for
+ * it, the leader bounds its time in transit, and within that time the leader recognizes a retry that came first; see
+ * {@link ForwardingRaces}.
  */
 public final class BatchForwarder {
     /** Outlasts the leader's wait for its election. */
@@ -53,13 +53,13 @@ public final class BatchForwarder {
     private record OpenRequest(
             IncomingBatch batch, int leaderEpoch, int identicalCount, long sendTimeMs, ScheduledTask timeout) {}
 
-    private record ContentKey(@Nullable RefusalHistory connection, PartitionId partitionId, int checksum) {
+    private record ContentKey(@Nullable RejectionHistory connection, PartitionId partitionId, int checksum) {
         ContentKey(IncomingBatch batch) {
             this(batch.getConnection(), batch.partitionId, batch.identity.checksum());
         }
     }
 
-    private record StreamKey(@Nullable RefusalHistory connection, PartitionId partitionId) {
+    private record StreamKey(@Nullable RejectionHistory connection, PartitionId partitionId) {
         StreamKey(IncomingBatch batch) {
             this(batch.getConnection(), batch.partitionId);
         }
@@ -85,19 +85,22 @@ public final class BatchForwarder {
         PartitionInfo info = shard.getImage().findPartition(batch.partitionId);
         BrokerInfo leader = info != null && canForward(batch) ? findLeader(info) : null;
         if (info == null || leader == null) {
-            batch.rejectBatch(PartitionError.NOT_LEADER_OR_FOLLOWER, RefusalHistory.NO_EPOCH);
+            batch.rejectBatch(PartitionError.NOT_LEADER_OR_FOLLOWER, RejectionHistory.NO_EPOCH);
             return;
         }
         Target target = new Target(leader.id(), leader.epoch(), batch.partitionId.getShardIndex(leader.shardCount()));
         clients.computeIfAbsent(target, _ -> new Client(target, leader)).addBatch(batch, info.leaderEpoch());
     }
 
-    /** Returns whether a batch of the same connection and partition is being forwarded. That ends within {@link #TIMEOUT_MS}. */
+    /**
+     * Returns whether a batch of the same connection and partition is being forwarded. That ends within
+     * {@link #TIMEOUT_MS}.
+     */
     boolean hasOpenPredecessor(IncomingBatch batch) {
         return !openStreamCounts.isEmpty() && openStreamCounts.containsKey(new StreamKey(batch));
     }
 
-    /** Refuses the open batches, once the broker stops. */
+    /** Rejects the open batches, once the broker stops. */
     public void closeConnections() {
         List.copyOf(clients.values()).forEach(Client::close);
     }
@@ -253,11 +256,11 @@ public final class BatchForwarder {
             openCounts.computeIfPresent(new ContentKey(request.batch), (_, count) -> count > 1 ? count - 1 : null);
             openStreamCounts.computeIfPresent(new StreamKey(request.batch), (_, count) -> count > 1 ? count - 1 : null);
             if (accepted) {
-                // This refusal is not recorded, since later batches cannot overtake a stored one.
+                // This rejection is not recorded, since later batches cannot overtake a stored one.
                 request.batch.callback.onAppendComplete(PartitionError.NOT_LEADER_OR_FOLLOWER, -1);
             } else {
                 CodeProbes.recordHit("replication.forwarding_failed");
-                request.batch.rejectBatch(PartitionError.NOT_LEADER_OR_FOLLOWER, RefusalHistory.NO_EPOCH);
+                request.batch.rejectBatch(PartitionError.NOT_LEADER_OR_FOLLOWER, RejectionHistory.NO_EPOCH);
             }
         }
     }

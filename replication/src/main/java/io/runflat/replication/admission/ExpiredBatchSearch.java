@@ -10,13 +10,17 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
 
 /**
- * Scans the log for the original or the predecessor of a batch whose producer may have expired. Valid for one leader epoch.
+ * Scans the log for the original or the predecessor of a batch whose producer may have expired. Valid for one leader
+ * epoch.
  *
- * <p>The original is below the last offset of the expired producers, and not before the first batch that has reached its
- * timestamp. For a batch that was created after the expiration, that range is empty.
+ * <p>The original is below the last offset of the expired producers, and not before the first batch that has reached
+ * its timestamp. For a batch that was created after the expiration, that range is empty.
  */
 final class ExpiredBatchSearch {
-    /** A range of this size is scanned whatever its timestamps: for the predecessor, and for a retry with new timestamps. */
+    /**
+     * A range of this size is scanned whatever its timestamps: for the predecessor, and for a retry with new
+     * timestamps.
+     */
     private static final long SMALL_RANGE_BYTES = 16 << 20;
 
     /** How far a client's clock may be ahead of a LogAppendTime. */
@@ -39,7 +43,9 @@ final class ExpiredBatchSearch {
         this.endOffset = endOffset;
     }
 
-    /** Skips the offsets that are too old for {@code batch}, and then runs {@code onComplete}, unless there is no need. */
+    /**
+     * Skips the offsets that are too old for {@code batch}, and then runs {@code onComplete}, unless there is no need.
+     */
     void skipOlderBatches(IncomingBatch batch, boolean hasLogAppendTime, Runnable onComplete) {
         // Every new producer starts at sequence 0.
         if (batch.identity.baseSequence() != 0
@@ -78,7 +84,9 @@ final class ExpiredBatchSearch {
         return logAppendTimeMs;
     }
 
-    /** {@code batch} may be a later attempt than the one that started the search. Reads nothing unless {@code mayRead}. */
+    /**
+     * {@code batch} may be a later attempt than the one that started the search. Reads nothing unless {@code mayRead}.
+     */
     Status resumeSearch(IncomingBatch batch, boolean mayRead) {
         long limitBytes = readBytes + StoredBatchSearch.MAX_BYTES_PER_TASK;
         while (status == Status.YIELDED && readBytes < limitBytes) {

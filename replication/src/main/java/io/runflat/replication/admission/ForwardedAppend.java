@@ -6,7 +6,7 @@ import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.ClientActivity;
 import io.runflat.replication.PartitionError;
-import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.RejectionHistory;
 import io.runflat.replication.protocol.ForwardingMessages;
 import io.runflat.replication.protocol.ForwardingMessages.Conditions;
 import io.runflat.replication.protocol.ForwardingMessages.Request;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers one forwarded batch once it is in the log. Its retry waits for the commit. */
 final class ForwardedAppend implements AppendCallback {
-    /** The longest time from the answer to a probe until the append. */
+    /** The longest time from the response to a probe until the append. */
     static final long VALIDITY_MS = 1_000;
 
     final Request request;
@@ -25,7 +25,7 @@ final class ForwardedAppend implements AppendCallback {
     private final @Nullable Conditions conditions;
 
     private final Connection connection;
-    private final RefusalHistory refusals;
+    private final RejectionHistory rejections;
     private final Clock clock;
     private long responseTimeMs = Long.MAX_VALUE;
 
@@ -33,12 +33,12 @@ final class ForwardedAppend implements AppendCallback {
             Request request,
             @Nullable Conditions conditions,
             Connection connection,
-            RefusalHistory refusals,
+            RejectionHistory rejections,
             Clock clock) {
         this.request = request;
         this.conditions = conditions;
         this.connection = connection;
-        this.refusals = refusals;
+        this.rejections = rejections;
         this.clock = clock;
     }
 
@@ -57,7 +57,7 @@ final class ForwardedAppend implements AppendCallback {
     @Override
     public AppendOrigin getOrigin() {
         return new AppendOrigin(
-                refusals, new ClientActivity(), clock.getMonotonicMs(), 0, 0, () -> responseTimeMs, false);
+                rejections, new ClientActivity(), clock.getMonotonicMs(), 0, 0, () -> responseTimeMs, false);
     }
 
     @Override

@@ -2,14 +2,14 @@ package io.runflat.replication.admission;
 
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicCreation;
-import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.RejectionHistory;
 import io.runflat.replication.state.ReplicaState;
 import java.util.ArrayDeque;
 
 /** Orders the batches that a client sends to one partition's leader with those that it sent via a peer. */
 final class ForwardingRaces {
     /** The transit to the peer, and as long again for the forwarding. */
-    private static final long FIRST_BATCH_WAIT_MS = 2 * RefusalHistory.TRANSIT_TIME_MS;
+    private static final long FIRST_BATCH_WAIT_MS = 2 * RejectionHistory.TRANSIT_TIME_MS;
 
     /** Twice the interval at which the Java client and kafka-python refresh their metadata by default. */
     private static final long STALE_METADATA_MS = 600_000;
@@ -21,7 +21,7 @@ final class ForwardingRaces {
 
     private final ReplicaState replica;
     private final ArrayDeque<DirectBatch> directBatches = new ArrayDeque<>(0);
-    private long lastActivityMs = -RefusalHistory.TRANSIT_TIME_MS;
+    private long lastActivityMs = -RejectionHistory.TRANSIT_TIME_MS;
 
     ForwardingRaces(ReplicaState replica) {
         this.replica = replica;
@@ -48,14 +48,14 @@ final class ForwardingRaces {
         return !directBatches.isEmpty();
     }
 
-    /** A checksum suffices: after a false match the forwarded batch is refused, and its retry is stored. */
+    /** A checksum suffices: after a false match the forwarded batch is rejected, and its retry is stored. */
     boolean mayFollowRetry(IncomingBatch forwarded) {
         return directBatches.stream().anyMatch(direct -> direct.checksum == forwarded.identity.checksum());
     }
 
     /**
-     * Returns whether earlier batches of this client may still be on their way via a peer. A client changes to this leader when
-     * it learns of the election, which can be minutes later, and its first batch here shows that.
+     * Returns whether earlier batches of this client may still be on their way via a peer. A client changes to this
+     * leader when it learns of the election, which can be minutes later, and its first batch here shows that.
      */
     boolean mayHaveBatchesInTransit(IncomingBatch batch, long epochStartMs) {
         long nowMs = replica.getShard().getTimeMs();
@@ -67,10 +67,12 @@ final class ForwardingRaces {
                 return true;
             }
         }
-        return nowMs < lastActivityMs + RefusalHistory.TRANSIT_TIME_MS;
+        return nowMs < lastActivityMs + RejectionHistory.TRANSIT_TIME_MS;
     }
 
-    /** The leader of a deleted topic of the same name counts, because it forwards batches that are addressed by name. */
+    /**
+     * The leader of a deleted topic of the same name counts, because it forwards batches that are addressed by name.
+     */
     private boolean mayHaveFormerLeader() {
         PartitionInfo info = replica.getInfo();
         TopicCreation creation = replica.getTopic().creation();

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.Clock;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.Partition;
-import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.RejectionHistory;
 import io.runflat.replication.Shard;
 import io.runflat.replication.protocol.ForwardingMessages;
 import io.runflat.replication.protocol.ForwardingMessages.Conditions;
@@ -20,7 +20,7 @@ public final class ForwardingService implements ConnectionListener {
     private final Shard shard;
     private final Clock clock;
     private final Connection connection;
-    private final RefusalHistory refusals = new RefusalHistory();
+    private final RejectionHistory rejections = new RejectionHistory();
 
     public ForwardingService(Shard shard, Connection connection) {
         this.shard = shard;
@@ -38,7 +38,7 @@ public final class ForwardingService implements ConnectionListener {
         }
         Conditions conditions = version < ForwardingMessages.CONDITIONS_VERSION ? null : Conditions.readFrom(message);
         Request request = Request.readFrom(message);
-        AppendCallback callback = new ForwardedAppend(request, conditions, connection, refusals, clock);
+        AppendCallback callback = new ForwardedAppend(request, conditions, connection, rejections, clock);
         int index = message.readerIndex();
         Partition partition = shard.findPartition(request.partitionId());
         if (partition == null) {

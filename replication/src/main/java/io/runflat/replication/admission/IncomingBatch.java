@@ -8,11 +8,11 @@ import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.BatchIdentity;
 import io.runflat.replication.PartitionError;
-import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.RejectionHistory;
 import io.runflat.replication.RetryOrder;
 import org.jspecify.annotations.Nullable;
 
-/** One append, from its arrival to its result. It records every result in the connection's {@code RefusalHistory}. */
+/** One append, from its arrival to its result. It records every result in the connection's {@code RejectionHistory}. */
 final class IncomingBatch implements AppendCallback {
     final PartitionId partitionId;
     final BatchIdentity identity;
@@ -71,8 +71,8 @@ final class IncomingBatch implements AppendCallback {
 
     /** Returns null for the broker's own appends. */
     @Nullable
-    RefusalHistory getConnection() {
-        return origin == null ? null : origin.refusals();
+    RejectionHistory getConnection() {
+        return origin == null ? null : origin.rejections();
     }
 
     boolean isForwardable() {
@@ -97,7 +97,7 @@ final class IncomingBatch implements AppendCallback {
 
     @Nullable
     RetryOrder findRetryOrder() {
-        return origin != null && isForwardable() ? origin.refusals().findRetryOrder(partitionId) : null;
+        return origin != null && isForwardable() ? origin.rejections().findRetryOrder(partitionId) : null;
     }
 
     void recordArrival() {
@@ -108,7 +108,7 @@ final class IncomingBatch implements AppendCallback {
     }
 
     boolean overtakesRetry() {
-        return origin != null && origin.refusals().overtakesRetry(partitionId, identity, origin);
+        return origin != null && origin.rejections().overtakesRetry(partitionId, identity, origin);
     }
 
     /** Stops using the bytes. The callback's copy stays charged, which accounts for the queue of a forwarded batch. */
@@ -118,21 +118,21 @@ final class IncomingBatch implements AppendCallback {
         search = null;
         expiredSearch = null;
         if (origin != null) {
-            origin.refusals().recordAcceptance(partitionId, identity);
+            origin.rejections().recordAcceptance(partitionId, identity);
         }
     }
 
     void rejectBatch(PartitionError error, int leaderEpoch) {
         RetryOrder order = findRetryOrder();
-        if (origin != null && order != null && error == PartitionError.EARLIER_BATCH_REFUSED) {
+        if (origin != null && order != null && error == PartitionError.EARLIER_BATCH_REJECTED) {
             order.recordOvertake(identity.checksum(), origin.arrivalTimeMs());
         }
         boolean isPermanent =
                 error == PartitionError.INVALID_PRODUCER_EPOCH || error == PartitionError.TOPIC_RULE_VIOLATED;
         if (origin != null && isPermanent) {
-            origin.refusals().recordPermanentError(partitionId, identity);
+            origin.rejections().recordPermanentError(partitionId, identity);
         } else if (origin != null) {
-            origin.refusals().recordRefusal(partitionId, identity, leaderEpoch, origin);
+            origin.rejections().recordRejection(partitionId, identity, leaderEpoch, origin);
         }
         callback.onAppendComplete(error, -1);
     }
@@ -149,7 +149,7 @@ final class IncomingBatch implements AppendCallback {
         if (error == PartitionError.NONE || identity.isIdempotent()) {
             callback.onAppendComplete(error, baseOffset);
         } else {
-            rejectBatch(error, RefusalHistory.NO_EPOCH);
+            rejectBatch(error, RejectionHistory.NO_EPOCH);
         }
     }
 }

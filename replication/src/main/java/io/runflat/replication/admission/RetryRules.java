@@ -17,7 +17,9 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
-/** The part of {@link AdmissionRules} that compares an idempotent batch with the log, to decide whether it is a retry. */
+/**
+ * The part of {@link AdmissionRules} that compares an idempotent batch with the log, to decide whether it is a retry.
+ */
 final class RetryRules {
     private static final int MAX_SUSPENDED_COUNT = 64;
     private static final Reject TIMED_OUT = new Reject(PartitionError.REQUEST_TIMED_OUT);
@@ -69,8 +71,8 @@ final class RetryRules {
     }
 
     /**
-     * The checksum excludes the timestamps, so it cannot tell an old retry from the same records after a restart of the sequence.
-     * The Java producer, which alone sends such retries, never restarts it within an epoch.
+     * The checksum excludes the timestamps, so it cannot tell an old retry from the same records after a restart of the
+     * sequence. The Java producer, which alone sends such retries, never restarts it within an epoch.
      */
     private Decision decideRemovedBatch(
             IncomingBatch batch, boolean isRemembered, StoredBatchSearch search, Leader leader) {

@@ -129,8 +129,9 @@ final class StoredBatchSearch implements BatchSink {
     }
 
     /**
-     * Clients that assign new timestamps for a retry send one batch at a time. So a batch that is older than the remembered
-     * ones is a retry only if its timestamps are the same too. So is a batch at sequence 0 that has a successor.
+     * Clients that assign new timestamps for a retry send one batch at a time. So a batch that is older than the
+     * remembered ones is a retry only if its timestamps are the same too. So is a batch at sequence 0 that has a
+     * successor.
      */
     private void compareContent(ByteBuf stored) {
         boolean isSame = !isRestartedSequence(stored) && hasSameContent(batch, stored, isOffsetKnown);

@@ -1,6 +1,6 @@
 package io.runflat.replication.admission;
 
-import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.RejectionHistory;
 import io.runflat.replication.admission.Decision.Wait;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A partition's held batches, in arrival order. Their callbacks own their bytes and account for them. */
 final class WaitingBatches {
     private final Set<Wait> reasons = EnumSet.noneOf(Wait.class);
-    private final Set<@Nullable RefusalHistory> blockedConnections = new HashSet<>(0);
+    private final Set<@Nullable RejectionHistory> blockedConnections = new HashSet<>(0);
     private List<IncomingBatch> batches = new ArrayList<>(0);
 
     boolean isEmpty() {

@@ -12,13 +12,16 @@ import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 
 /**
- * A lower bound of the size that compaction would leave of a backlog that one pass cannot map. It needs no
- * rewriting, since only later records supersede a record. Each pass adds one window of ranges, newest first. Owned by the
- * shard's event loop.
+ * A lower bound of the size that compaction would leave of a backlog that one pass cannot map. It needs no rewriting,
+ * since only later records supersede a record. Each pass adds one window of ranges, newest first. Owned by the shard's
+ * event loop.
  */
 final class BacklogMeasurement {
     interface ChunkProcessor {
-        /** Runs {@code operation} on a prefix of {@code range}. If that fails, the pass ends and {@code onResult} never runs. */
+        /**
+         * Runs {@code operation} on a prefix of {@code range}. If that fails, the pass ends and {@code onResult} never
+         * runs.
+         */
         <T> void processChunk(
                 OffsetRange range, BiFunction<ByteBuf, ByteBuf, T> operation, BiConsumer<OffsetRange, T> onResult);
     }
@@ -51,7 +54,10 @@ final class BacklogMeasurement {
         return firstOffset;
     }
 
-    /** Returns an offset after which compaction would leave {@code limitBytes}, 0 if there is none, or nothing while windows remain. */
+    /**
+     * Returns an offset after which compaction would leave {@code limitBytes}, 0 if there is none, or nothing while
+     * windows remain.
+     */
     OptionalLong findResult(long limitBytes) {
         if (measuredBytes >= limitBytes) {
             return OptionalLong.of(measuredStartOffset);
@@ -89,7 +95,10 @@ final class BacklogMeasurement {
         return offset;
     }
 
-    /** Maps the keys of the first {@link #rangeCount} unmeasured ranges, finds their last offsets, and measures those ranges. */
+    /**
+     * Maps the keys of the first {@link #rangeCount} unmeasured ranges, finds their last offsets, and measures those
+     * ranges.
+     */
     private final class Window {
         private final KeyWindow keys;
         private final ChunkProcessor processor;

@@ -5,7 +5,9 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
 import java.util.BitSet;
 
-/** The record processing of one pass: it maps the keys, and then filters the batches. Confined to the compaction thread. */
+/**
+ * The record processing of one pass: it maps the keys, and then filters the batches. Confined to the compaction thread.
+ */
 final class BatchCompactor {
     /**
      * Batches that span the same offsets as their input.

@@ -3,7 +3,10 @@ package io.runflat.replication.compaction;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Since when a replica has been clean up to which offset, by the monotonic clock and by the WAL sequence of its directory. */
+/**
+ * Since when a replica has been clean up to which offset, by the monotonic clock and by the WAL sequence of its
+ * directory.
+ */
 final class CleanOffsetHistory {
     static final long NOT_DURABLE = Long.MAX_VALUE;
 
@@ -34,8 +37,9 @@ final class CleanOffsetHistory {
     }
 
     /**
-     * Returns the offset up to which the replica has been clean for more than {@code retentionMs}, or 0, and drops the entries
-     * below it. A state above {@code witnessSequence} does not count, since an unrecognized rollback of the disk could undo it.
+     * Returns the offset up to which the replica has been clean for more than {@code retentionMs}, or 0, and drops the
+     * entries below it. A state above {@code witnessSequence} does not count, since an unrecognized rollback of the
+     * disk could undo it.
      */
     long updateExpiredOffset(long witnessSequence, long nowMs, long retentionMs) {
         long expiredOffset = entries.stream()

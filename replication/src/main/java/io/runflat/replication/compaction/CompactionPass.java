@@ -35,8 +35,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs one plan: it maps the dirty keys, and then replaces the ranges in offset order. Each replacement is valid by itself,
- * so the pass may end at any step. Owned by the shard's event loop.
+ * Runs one plan: it maps the dirty keys, and then replaces the ranges in offset order. Each replacement is valid by
+ * itself, so the pass may end at any step. Owned by the shard's event loop.
  */
 final class CompactionPass {
     private static final Logger LOG = LoggerFactory.getLogger(CompactionPass.class);
@@ -188,7 +188,10 @@ final class CompactionPass {
         return worker.getWorkClass() == WorkClass.NEEDED_COMPACTION;
     }
 
-    /** After a full key map, the next pass may raise the end of the backlog before retention has counted this pass's output. */
+    /**
+     * After a full key map, the next pass may raise the end of the backlog before retention has counted this pass's
+     * output.
+     */
     private boolean needsMeasurement() {
         return (isLagging() || isKeyMapFull()) && mapEndOffset >= backlog.getEndOffset() && canMeasure(mapEndOffset);
     }
@@ -200,7 +203,10 @@ final class CompactionPass {
         }
     }
 
-    /** A peer that has compacted further may have fewer bytes than this pass would leave, so that prevents a measurement. */
+    /**
+     * A peer that has compacted further may have fewer bytes than this pass would leave, so that prevents a
+     * measurement.
+     */
     private boolean canMeasure(long endOffset) {
         return config.getCleanupPolicy().deletes()
                 && config.retentionBytes() != LogConfig.UNLIMITED
@@ -279,7 +285,9 @@ final class CompactionPass {
         }
     }
 
-    /** A part is rewritten even if it loses no record, because it would prevent the truncation after the earlier parts. */
+    /**
+     * A part is rewritten even if it loses no record, because it would prevent the truncation after the earlier parts.
+     */
     private boolean needsRewriting(int index) {
         HeldRange held = ranges.get(index);
         return held.range().endOffset() > log.getStartOffset()
@@ -319,7 +327,10 @@ final class CompactionPass {
         });
     }
 
-    /** The output of a part or of a later range may fit into the reserve of a full directory, and its replacement frees space. */
+    /**
+     * The output of a part or of a later range may fit into the reserve of a full directory, and its replacement frees
+     * space.
+     */
     private void skipRange(OutputSegment current) {
         if (!isDirectoryFull() || !isLagging()) {
             finishPass(false);
@@ -341,8 +352,8 @@ final class CompactionPass {
     }
 
     /**
-     * Divides the current range into parts whose output fits into one segment, and rewrites them last first, so that each
-     * replacement truncates the file. The size of a part is that of its output.
+     * Divides the current range into parts whose output fits into one segment, and rewrites them last first, so that
+     * each replacement truncates the file. The size of a part is that of its output.
      */
     private void splitRange(List<HeldRange> parts, long offset) {
         HeldRange input = ranges.get(rangeIndex);

@@ -20,11 +20,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what to compact, from the present ranges of one log. */
 final class CompactionPlanner {
-    /** Uncompacted bytes do not count for {@code retention.bytes}, so a log above that limit keeps them below this fraction of it. */
+    /**
+     * Uncompacted bytes do not count for {@code retention.bytes}, so a log above that limit keeps them below this
+     * fraction of it.
+     */
     static final double MAX_DIRTY_RETENTION_FRACTION = 0.25;
 
     /**
-     * The ranges of a section that a pass may rewrite, of which those from the clean offset to {@code endOffset} are dirty.
+     * The ranges of a section that a pass may rewrite, of which those from the clean offset to {@code endOffset} are
+     * dirty.
      *
      * @param dirtyRangeBytes the size of the ranges with any dirty offset, which {@code retention.bytes} omits entirely
      */
@@ -40,10 +44,15 @@ final class CompactionPlanner {
     private final ClusterClock clock;
     private final Map<Long, Long> cutoffsByAgeMs = new HashMap<>();
 
-    /** The runs of consecutive intact ranges. Keys are applied beyond one only if a peer supplies the offsets in between. */
+    /**
+     * The runs of consecutive intact ranges. Keys are applied beyond one only if a peer supplies the offsets in
+     * between.
+     */
     private final List<List<HeldRange>> sections = new ArrayList<>();
 
-    /** The absent ranges that wait for space, which compaction may have to free. A pass reads their keys from a peer. */
+    /**
+     * The absent ranges that wait for space, which compaction may have to free. A pass reads their keys from a peer.
+     */
     private final List<OffsetRange> blockedRanges;
 
     private final long heldEndOffset;
@@ -104,14 +113,17 @@ final class CompactionPlanner {
     }
 
     /**
-     * Returns the offset below which this replica needs no tombstone: it has had no superseded record there for {@code
-     * delete.retention.ms}, and the controller would recognize a disk that has one.
+     * Returns the offset below which this replica needs no tombstone: it has had no superseded record there for
+     * {@code delete.retention.ms}, and the controller would recognize a disk that has one.
      */
     long findExpiredOffset() {
         return expiredOffset;
     }
 
-    /** Returns the end of the offsets that a pass may map. A partly compacted range counts even while its age is unknown. */
+    /**
+     * Returns the end of the offsets that a pass may map. A partly compacted range counts even while its age is
+     * unknown.
+     */
     long findBacklogEndOffset(long requestedOffset) {
         return sections.stream()
                 .mapToLong(section -> measureBacklog(section, findCleanOffset(section), requestedOffset)
@@ -188,7 +200,10 @@ final class CompactionPlanner {
         return runs;
     }
 
-    /** Returns the first offset from {@code offset} that is in no blocked range with an age of at least {@code minAgeMs}. */
+    /**
+     * Returns the first offset from {@code offset} that is in no blocked range with an age of at least
+     * {@code minAgeMs}.
+     */
     private long skipBlockedRanges(long offset, long minAgeMs) {
         long nextOffset = offset;
         for (OffsetRange range : blockedRanges) {
@@ -209,7 +224,10 @@ final class CompactionPlanner {
         return 2 * MAX_DIRTY_RETENTION_FRACTION * config.retentionBytes() + config.segmentBytes();
     }
 
-    /** Returns whether the due pass of {@code replica} cannot wait for the background budget, because of {@code retention.bytes} or a full directory. */
+    /**
+     * Returns whether the due pass of {@code replica} cannot wait for the background budget, because of
+     * {@code retention.bytes} or a full directory.
+     */
     static boolean isLagging(ReplicaState replica, ClusterClock clock) {
         return replica.getDirectory().getHealth() == DirectoryHealth.FULL
                 || (replica.getTopic().config().retentionBytes() != LogConfig.UNLIMITED

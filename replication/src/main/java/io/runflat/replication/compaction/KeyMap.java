@@ -60,7 +60,10 @@ final class KeyMap {
         this.seed = seed;
     }
 
-    /** Returns the key's previous offset, {@link #NOT_FOUND}, or {@link #FULL} if it refuses a new key. An empty map takes any key. */
+    /**
+     * Returns the key's previous offset, {@link #NOT_FOUND}, or {@link #FULL} if it rejects a new key. An empty map
+     * takes any key.
+     */
     long putOffset(byte[] bytes, int index, int length, long offset) {
         selectKey(bytes, index, length);
         int position = (int) slots[findSlot()];

@@ -5,7 +5,9 @@ import io.runflat.common.RecordBatches;
 
 /** Finds the last records of as many keys as fit into one map. Confined to the compaction thread. */
 final class KeyWindow {
-    /** {@code endOffset} is the end of the last visited batch. If {@code isFull}, the map refused a key of that batch. */
+    /**
+     * {@code endOffset} is the end of the last visited batch. If {@code isFull}, the map rejected a key of that batch.
+     */
     record ScanResult(long endOffset, boolean isFull) {}
 
     private final RecordFilter filter;
@@ -35,7 +37,10 @@ final class KeyWindow {
         });
     }
 
-    /** Returns the size that compaction would leave of {@code batches}, without gap batches and the keys that were not added. */
+    /**
+     * Returns the size that compaction would leave of {@code batches}, without gap batches and the keys that were not
+     * added.
+     */
     int measureBytes(ByteBuf batches, ByteBuf output) {
         for (int index = 0; index < batches.writerIndex(); index += RecordBatches.getSize(batches, index)) {
             filter.filterBatch(batches, index, this::retainsRecord, output);

@@ -13,7 +13,10 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The compaction of one replica. It removes a tombstone only once that has expired on every replica. Owned by the shard's event loop. */
+/**
+ * The compaction of one replica. It removes a tombstone only once that has expired on every replica. Owned by the
+ * shard's event loop.
+ */
 final class LogCompactor {
     private static final long MIN_BACKOFF_MS = 1_000;
     private static final long MAX_BACKOFF_MS = 30_000;
@@ -37,7 +40,10 @@ final class LogCompactor {
     /** The highest expired offset of a peer. */
     private long requestedOffset;
 
-    /** Both offsets hold only under {@link #config} and in this epoch, since another may have other replicas or, after a forced election, other records. */
+    /**
+     * Both offsets hold only under {@link #config} and in this epoch, since another may have other replicas or, after a
+     * forced election, other records.
+     */
     private int partitionEpoch;
 
     private long nextQueryMs;
@@ -45,7 +51,10 @@ final class LogCompactor {
     private long nextPassMs;
     private long passBackoffMs = MIN_BACKOFF_MS;
 
-    /** Alternates with each aborted pass, so that neither an unreachable peer nor a range that does not fit blocks the other kind of plan. */
+    /**
+     * Alternates with each aborted pass, so that neither an unreachable peer nor a range that does not fit blocks the
+     * other kind of plan.
+     */
     private boolean prefersAbsentRanges;
 
     /** Measurements alternate with other passes, so that neither kind blocks the other. */
@@ -60,7 +69,7 @@ final class LogCompactor {
         this.config = replica.getTopic().config();
     }
 
-    long answerRequest(ExpiryRequest request) {
+    long respondToRequest(ExpiryRequest request) {
         updateEpoch();
         requestedOffset = Math.max(requestedOffset, request.expiredOffset());
         return new CompactionPlanner(replica, clock, history).findExpiredOffset();

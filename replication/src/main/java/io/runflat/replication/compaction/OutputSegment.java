@@ -13,7 +13,10 @@ import io.runflat.storage.WriteTimes;
 
 /** One file that a pass is writing, and the state that it derives from its input ranges. */
 final class OutputSegment {
-    /** A merged segment takes the latest times of its inputs. Inputs must share one of this many intervals per retention time. */
+    /**
+     * A merged segment takes the latest times of its inputs. Inputs must share one of this many intervals per retention
+     * time.
+     */
     private static final int INTERVALS_PER_RETENTION = 4;
 
     /** Each append is padded to a block, so small ones could take more space than their input. */

@@ -3,8 +3,8 @@ package io.runflat.replication.compaction;
 import io.netty.buffer.ByteBuf;
 
 /**
- * Reads and rewrites the records of batches in any codec. Confined to the compaction thread. Methods throw {@link
- * io.runflat.common.MalformedDataException} for invalid records.
+ * Reads and rewrites the records of batches in any codec. Confined to the compaction thread. Methods throw
+ * {@link io.runflat.common.MalformedDataException} for invalid records.
  */
 public interface RecordFilter {
     int NO_KEY = -1;
@@ -21,8 +21,8 @@ public interface RecordFilter {
     boolean visitRecords(ByteBuf source, int index, RecordPredicate predicate);
 
     /**
-     * Tests all records, and appends a batch of those that pass to {@code output}. That batch keeps the offset range, the
-     * producer fields and the codec. Returns false, and appends nothing, if no record passes.
+     * Tests all records, and appends a batch of those that pass to {@code output}. That batch keeps the offset range,
+     * the producer fields and the codec. Returns false, and appends nothing, if no record passes.
      */
     boolean filterBatch(ByteBuf source, int index, RecordPredicate predicate, ByteBuf output);
 }

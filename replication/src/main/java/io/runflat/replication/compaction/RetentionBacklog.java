@@ -10,9 +10,9 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The offsets whose keys must be applied before the size of a log counts for {@code retention.bytes}, since their tombstones
- * and smaller values may reduce it. Later writes do not raise their end, so they cannot suspend retention.
- * A new leader starts from its log end, since its segments need not match those that the previous leader could compact.
+ * The offsets whose keys must be applied before the size of a log counts for {@code retention.bytes}, since their
+ * tombstones and smaller values may reduce it. Later writes do not raise their end, so they cannot suspend retention. A
+ * new leader starts from its log end, since its segments need not match those that the previous leader could compact.
  * Retention uses no size that omits any of these keys. If no pass can map them all, a measurement reads them instead.
  * Owned by the shard's event loop.
  */
@@ -30,7 +30,9 @@ final class RetentionBacklog {
     /** Null unless a full key map has set {@link #endOffset}. */
     private @Nullable BacklogMeasurement measurement;
 
-    /** Null unless offsets below {@link #endOffset} are uncommitted, unflushed or within {@code min.compaction.lag.ms}. */
+    /**
+     * Null unless offsets below {@link #endOffset} are uncommitted, unflushed or within {@code min.compaction.lag.ms}.
+     */
     private @Nullable BacklogMeasurement logEndMeasurement;
 
     RetentionBacklog(ReplicaState replica) {
@@ -79,8 +81,8 @@ final class RetentionBacklog {
     }
 
     /**
-     * Reports the expiry that {@link #logEndMeasurement} has found, and returns the plan for its next window, or null. Requires a
-     * positive result of {@link #updateEndOffset}.
+     * Reports the expiry that {@link #logEndMeasurement} has found, and returns the plan for its next window, or null.
+     * Requires a positive result of {@link #updateEndOffset}.
      */
     @Nullable
     CompactionPlan advanceMeasurement(CompactionPlanner planner, long purgeOffset) {

@@ -20,7 +20,10 @@ import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the replicas of one shard that need a pass, and runs one pass at a time, in that order. Owned by the shard's event loop. */
+/**
+ * Finds the replicas of one shard that need a pass, and runs one pass at a time, in that order. Owned by the shard's
+ * event loop.
+ */
 public final class ShardCompactor {
     private static final long CHECK_INTERVAL_MS = 1_000;
     private static final int SLICE_LOG_COUNT = 32;
@@ -134,7 +137,7 @@ public final class ShardCompactor {
             public void onMessage(ByteBuf message) {
                 ExpiryRequest request = ExpiryRequest.readFrom(message);
                 LogCompactor log = logs.get(request.partitionId());
-                long expiredOffset = log == null ? 0 : log.answerRequest(request);
+                long expiredOffset = log == null ? 0 : log.respondToRequest(request);
                 connection.send(connection.allocateMessage(Long.BYTES).writeLong(expiredOffset));
             }
 

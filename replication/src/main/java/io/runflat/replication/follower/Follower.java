@@ -41,7 +41,7 @@ public final class Follower {
     private final PartitionLog log;
     private final ReplicationReceivers receivers;
     private final Runnable onAbsentRange;
-    private final IntakePolicy intake;
+    private final FollowerFlowControl flowControl;
     private final int leaderEpoch;
     private final Ticker.Task subscribeTask;
 
@@ -61,7 +61,7 @@ public final class Follower {
         this.receivers = receivers;
         this.leaderEpoch = replica.getInfo().leaderEpoch();
         this.subscribeTask = shard.getTicker().createTask(this::onTick);
-        this.intake = new IntakePolicy(replica);
+        this.flowControl = new FollowerFlowControl(replica);
         subscribe(getPreferredKind());
     }
 
@@ -72,7 +72,7 @@ public final class Follower {
 
     /** The leader admits a follower only on a report from the current partition epoch. */
     public void onPartitionEpochChanged() {
-        intake.updateMembership();
+        flowControl.updateMembership();
         reportProgress();
     }
 
@@ -87,14 +87,17 @@ public final class Follower {
                 && !clientRack.isEmpty()
                 && clientRack.equals(broker.rack())
                 && isReceiving()
-                && intake.isInIsr()
+                && flowControl.isInIsr()
                 && log.getEndEpoch() == leaderEpoch
                 && replica.getInfo().isComplete(shard.getBrokerId())
                 && shard.hasLease()
                 && !shard.areReadsStopped();
     }
 
-    /** Without the leader's confirmation, a lease proves that this replica was still in the ISR, and so has every committed record. */
+    /**
+     * Without the leader's confirmation, a lease proves that this replica was still in the ISR, and so has every
+     * committed record.
+     */
     public boolean isCurrentAt(long timeNanos) {
         return (shard.hasLeaseFromAfter(timeNanos) && log.getCommittedOffset() == log.getEndOffset())
                 || (stream != null && stream.confirmLogEndAfter(timeNanos));
@@ -121,24 +124,24 @@ public final class Follower {
         }
         replica.recordLeaderHighWatermark(highWatermark);
         replica.recordCommonPrefix(Long.MAX_VALUE);
-        boolean hasMarker = epoch > log.getEndEpoch();
-        if (hasMarker) {
-            log.appendMarker(epoch, source.getMarkerId());
+        boolean hasEpochMarker = epoch > log.getEndEpoch();
+        if (hasEpochMarker) {
+            log.appendEpochMarker(epoch, source.getEpochMarkerId());
         }
         // Also before the batches, since it decides whether the first of them may use the reserve.
         replica.advanceHighWatermark(Math.min(highWatermark, log.getEndOffset()));
-        boolean appendedAll =
-                length == 0 || (intake.shouldFollow() && appendBatches(batches, index, index + length, highWatermark));
+        boolean appendedAll = length == 0
+                || (flowControl.shouldFollow() && appendBatches(batches, index, index + length, highWatermark));
         replica.advanceHighWatermark(Math.min(highWatermark, log.getEndOffset()));
         if (!appendedAll) {
             CodeProbes.recordHit("replication.follower_suspended");
-            if (intake.isInIsr()) {
-                source.suspendIntake();
+            if (flowControl.isInIsr()) {
+                source.suspendReceiving();
             } else {
                 unsubscribe();
             }
             subscribeLater();
-        } else if (hasMarker || length > 0) {
+        } else if (hasEpochMarker || length > 0) {
             source.requestReport(false);
         }
     }
@@ -151,7 +154,7 @@ public final class Follower {
                         "Leader of " + replica + " sent an invalid batch after " + log.getEndPosition());
             }
             int size = RecordBatches.getSize(batches, index);
-            if (!intake.admitBatch(size, log.getEndOffset() < highWatermark)) {
+            if (!flowControl.admitBatch(size, log.getEndOffset() < highWatermark)) {
                 return false;
             }
             // After the admission, because a closed log has ignored the marker.
@@ -175,7 +178,7 @@ public final class Follower {
             unsubscribe();
             quarantineRecords(null);
         } else if (snapshot.start().offset() < log.getCommittedOffset()) {
-            refuseLeader(snapshot.start());
+            rejectLeader(snapshot.start());
         } else {
             LOG.info(
                     "Replica {} ends at {}, before the leader's log; continuing from {}",
@@ -186,7 +189,10 @@ public final class Follower {
         }
     }
 
-    /** The leader has checked that this log is a prefix of its own. The data stays, since it may be one of only k copies. */
+    /**
+     * The leader has checked that this log is a prefix of its own. The data stays, since it may be one of only k
+     * copies.
+     */
     void onSkip(LogSnapshot snapshot, long absentBytes, long startOffset) {
         CodeProbes.recordHit("replication.tail_join");
         LOG.debug("Replica {} skips from {} to {}", replica, log.getEndPosition(), snapshot.start());
@@ -196,12 +202,15 @@ public final class Follower {
         onAbsentRange.run();
     }
 
-    /** Precedes the marker of the forced election in the WAL, so no admitted replica has a log start of the discarded history. */
+    /**
+     * Precedes the marker of the forced election in the WAL, so no admitted replica has a log start of the discarded
+     * history.
+     */
     void onLogOutline(LogOutline leaderLog) {
         if (!replica.hasMissedForcedElection()) {
             return;
         }
-        EpochMarker conflict = log.findConflictingMarker(leaderLog.markers());
+        EpochMarker conflict = log.findConflictingEpochMarker(leaderLog.markers());
         if (conflict != null) {
             LOG.warn("Two metadata histories have assigned leader epoch {} of {}", conflict.epoch(), replica);
             unsubscribe();
@@ -212,8 +221,8 @@ public final class Follower {
     }
 
     /**
-     * Returns the leader's end of the last epoch below {@code epoch} that both logs have, or else a position below this log's
-     * epochs. Another subscription cannot query it, because the conflicting outline precedes every response.
+     * Returns the leader's end of the last epoch below {@code epoch} that both logs have, or else a position below this
+     * log's epochs. Another subscription cannot query it, because the conflicting outline precedes every response.
      */
     private LogPosition findCommonEpochEnd(LogOutline leaderLog, int epoch) {
         LogPosition leaderEnd = leaderLog.findEndBefore(epoch);
@@ -260,21 +269,24 @@ public final class Follower {
         } else if (log.getCommittedOffset() == 0) {
             resetLog(EMPTY_LOG);
         } else {
-            refuseLeader(leaderEpochEnd);
+            rejectLeader(leaderEpochEnd);
         }
         subscribe(getPreferredKind());
     }
 
     /**
-     * No purge has waited for a log that is not admitted, and another follower may have purged before the leader. So such a log
-     * must be as clean as the leader's.
+     * No purge has waited for a log that is not admitted, and another follower may have purged before the leader. So
+     * such a log must be as clean as the leader's.
      */
     void onCompactionOffsets(long purgeOffset, long cleanOffset) {
         LogRanges ranges = log.getRanges();
         ranges.setPeerPurgeOffset(Math.max(purgeOffset, replica.isAdmitted() ? ranges.getPurgeOffset() : cleanOffset));
     }
 
-    /** Only the leader's message marks a range as stale, so it must be durably replaced before this replica can win an election. */
+    /**
+     * Only the leader's message marks a range as stale, so it must be durably replaced before this replica can win an
+     * election.
+     */
     boolean isAdmissionDeferred() {
         LogRanges ranges = log.getRanges();
         boolean wasDeferred = admissionDeferred;
@@ -343,7 +355,7 @@ public final class Follower {
     }
 
     /** Only an operator's forced election allows discarding committed records. */
-    private void refuseLeader(LogPosition leaderPosition) {
+    private void rejectLeader(LogPosition leaderPosition) {
         CodeProbes.recordHit("replication.leader_lacks_committed_data");
         LOG.error(
                 "The leader of {} agrees with this replica only up to {}, but offset {} was committed: more disks lost data than"
@@ -356,7 +368,7 @@ public final class Follower {
     }
 
     void onStreamClosed(ConnectionKind previousKind, ConnectionKind nextKind) {
-        if (previousKind == ConnectionKind.LIVE && nextKind == ConnectionKind.LIVE && intake.isInIsr()) {
+        if (previousKind == ConnectionKind.LIVE && nextKind == ConnectionKind.LIVE && flowControl.isInIsr()) {
             electionDeadlineMs = shard.getTimeMs() + ELECTION_DELAY_MS;
         }
         stream = null;
@@ -386,11 +398,11 @@ public final class Follower {
         }
         BrokerInfo leader = shard.findBroker(replica.getInfo().leader());
         if (leader != null
-                && (intake.isInIsr()
-                        || intake.canMakeProgress()
-                        || intake.needsLogComparison()
-                        || intake.needsSkip())) {
-            intake.recordSubscription();
+                && (flowControl.isInIsr()
+                        || flowControl.canMakeProgress()
+                        || flowControl.needsLogComparison()
+                        || flowControl.needsSkip())) {
+            flowControl.recordSubscription();
             subscribedEpoch = end.epoch();
             stream = receivers.subscribe(leader, kind, this, replica, end);
         } else {
@@ -420,7 +432,7 @@ public final class Follower {
         }
         if (!isReceiving()
                 && shard.getTimeMs() >= subscribeTimeMs
-                && (stream == null || !intake.isInIsr() || intake.canMakeProgress())) {
+                && (stream == null || !flowControl.isInIsr() || flowControl.canMakeProgress())) {
             unsubscribe();
             subscribe(getPreferredKind());
         }
@@ -428,7 +440,7 @@ public final class Follower {
     }
 
     private ConnectionKind getPreferredKind() {
-        if (intake.isInIsr()) {
+        if (flowControl.isInIsr()) {
             return ConnectionKind.LIVE;
         }
         return isThrottled() ? ConnectionKind.THROTTLED : ConnectionKind.CATCH_UP;
@@ -436,6 +448,6 @@ public final class Follower {
 
     /** The stream of an ISR member is never throttled. */
     private boolean isThrottled() {
-        return !intake.isInIsr() && replica.isThrottled();
+        return !flowControl.isInIsr() && replica.isThrottled();
     }
 }

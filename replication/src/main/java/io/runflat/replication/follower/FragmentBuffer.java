@@ -17,7 +17,10 @@ final class FragmentBuffer {
         return streamId;
     }
 
-    /** Returns the batch after its last fragment, and the caller releases it. A first fragment replaces an incomplete batch. */
+    /**
+     * Returns the batch after its last fragment, and the caller releases it. A first fragment replaces an incomplete
+     * batch.
+     */
     @Nullable
     ByteBuf addFragment(Connection connection, long fragmentStreamId, int batchBytes, int position, ByteBuf fragment) {
         checkFormat(

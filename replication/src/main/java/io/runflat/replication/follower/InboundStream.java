@@ -57,11 +57,11 @@ final class InboundStream {
         return replica;
     }
 
-    long getMarkerId() {
+    long getEpochMarkerId() {
         return markerId;
     }
 
-    void setMarkerId(long markerId) {
+    void setEpochMarkerId(long markerId) {
         this.markerId = markerId;
     }
 
@@ -75,7 +75,7 @@ final class InboundStream {
     }
 
     /** Ignores all further entries. The subscription remains, since it confirms the leadership without a controller. */
-    void suspendIntake() {
+    void suspendReceiving() {
         suspended = true;
         requestReport(true);
     }
@@ -105,7 +105,9 @@ final class InboundStream {
         follower.onData(this, epoch, highWatermark, batches, index, length);
     }
 
-    /** The leader adopts a start that {@link LogStartRestoration} has kept. A leader of an earlier release lowers none. */
+    /**
+     * The leader adopts a start that {@link LogStartRestoration} has kept. A leader of an earlier release lowers none.
+     */
     private void reportOwnLogStart() {
         if (replica.getInfo().forcedElectionEpoch() >= 0
                 && replica.getLog().getStartOffset() > 0
@@ -120,7 +122,10 @@ final class InboundStream {
         onData(replica.getLog().getEndEpoch(), leaderHighWatermark, batch, batch.readerIndex(), batch.readableBytes());
     }
 
-    /** Returns whether the leader has confirmed that the high watermark covers every commit before {@code timeNanos}. Otherwise asks it to. */
+    /**
+     * Returns whether the leader has confirmed that the high watermark covers every commit before {@code timeNanos}.
+     * Otherwise asks it to.
+     */
     boolean confirmLogEndAfter(long timeNanos) {
         Long highWatermark = confirmation.findHighWatermark(timeNanos);
         if (highWatermark != null) {
@@ -157,7 +162,7 @@ final class InboundStream {
         }
     }
 
-    /** This replica refuses reads of these offsets too, but can replicate all that follows. */
+    /** This replica rejects reads of these offsets too, but can replicate all that follows. */
     void onLostRange(LostRange lost) {
         checkFormat(
                 accepted && lost.range().endOffset() <= leaderHighWatermark,

@@ -3,7 +3,9 @@ package io.runflat.replication.follower;
 import io.runflat.common.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
-/** One stream's requests for a confirmed high watermark. One request is open at a time, and serves all earlier reads. */
+/**
+ * One stream's requests for a confirmed high watermark. One request is open at a time, and serves all earlier reads.
+ */
 final class LogEndConfirmation {
     /** {@code highWatermark} covers every commit before {@code timeNanos}. */
     private record Confirmation(long timeNanos, long highWatermark) {}

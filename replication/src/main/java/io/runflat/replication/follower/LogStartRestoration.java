@@ -15,8 +15,8 @@ import java.util.Objects;
 import java.util.Optional;
 
 /**
- * Reverts a deletion that a forced election has discarded. The leader cannot adopt it instead, because it may have depended on
- * discarded records, such as a snapshot of the group log.
+ * Reverts a deletion that a forced election has discarded. The leader cannot adopt it instead, because it may have
+ * depended on discarded records, such as a snapshot of the group log.
  */
 final class LogStartRestoration {
     enum Result {
@@ -37,7 +37,10 @@ final class LogStartRestoration {
 
     private LogStartRestoration() {}
 
-    /** Lowers the start of the replica's log to that of {@code leaderLog}, if a peer can supply the offsets that become absent. */
+    /**
+     * Lowers the start of the replica's log to that of {@code leaderLog}, if a peer can supply the offsets that become
+     * absent.
+     */
     static Result lowerStart(ReplicaState replica, LogOutline leaderLog) {
         PartitionLog log = replica.getLog();
         LogPosition leaderEnd = leaderLog.findEndBefore(log.getEndEpoch() + 1);
@@ -61,8 +64,9 @@ final class LogStartRestoration {
     }
 
     /**
-     * Returns the peers that have all the deleted offsets, even if they are down. A leader that has lowered its own start may
-     * not be among them. The election has revoked all directories but the winner's, so an admitted peer has followed it.
+     * Returns the peers that have all the deleted offsets, even if they are down. A leader that has lowered its own
+     * start may not be among them. The election has revoked all directories but the winner's, so an admitted peer has
+     * followed it.
      */
     private static List<BrokerInfo> listSources(ReplicaState replica, LogOutline leaderLog) {
         PartitionInfo info = replica.getInfo();
@@ -77,8 +81,9 @@ final class LogStartRestoration {
     }
 
     /**
-     * Compaction maps no key below the log start, so a compacted batch that spans the start may hold a value whose tombstone
-     * is removed. A gap does not show whether one of its former batches spanned the start. So neither of them stays.
+     * Compaction maps no key below the log start, so a compacted batch that spans the start may hold a value whose
+     * tombstone is removed. A gap does not show whether one of its former batches spanned the start. So neither of them
+     * stays.
      */
     private static Optional<Boundary> findBoundary(PartitionLog log, LogOutline leaderLog) {
         long startOffset = log.getStartOffset();

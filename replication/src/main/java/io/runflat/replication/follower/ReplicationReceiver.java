@@ -34,9 +34,9 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
     /** The longest wait for the disk before received data is reported. A stalled disk adds this to the latency. */
     private static final long REPORT_DELAY_NANOS = 4_000_000;
 
-    private static final long SILENCE_TIMEOUT_MS = 5_000;
+    private static final long IDLE_TIMEOUT_MS = 5_000;
     /** Bounds the leader's wait for a message while one of its own is still arriving. */
-    private static final long KEEP_ALIVE_INTERVAL_MS = SILENCE_TIMEOUT_MS / 2;
+    private static final long KEEP_ALIVE_INTERVAL_MS = IDLE_TIMEOUT_MS / 2;
 
     private static final long UNUSED_TIMEOUT_MS = 10_000;
 
@@ -53,7 +53,9 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
     private final ArrayDeque<InboundStream> sendQueue = new ArrayDeque<>();
 
     private ClusterImage checkedImage = ClusterImage.EMPTY;
-    /** Processed bytes whose credit has not been released. Catch-up data counts once the background budget covers it. */
+    /**
+     * Processed bytes whose credit has not been released. Catch-up data counts once the background budget covers it.
+     */
     private int consumedBytes;
 
     /** Credit that the next message returns. */
@@ -152,7 +154,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
         if (findReceivingStream(fragments.getStreamId()) == null) {
             fragments.discardBatch();
         }
-        if (!closed && (nowMs - lastReceiveMs > SILENCE_TIMEOUT_MS || nowMs - lastUseMs > UNUSED_TIMEOUT_MS)) {
+        if (!closed && (nowMs - lastReceiveMs > IDLE_TIMEOUT_MS || nowMs - lastUseMs > UNUSED_TIMEOUT_MS)) {
             connection.close();
             onClosed(CloseCause.FAILED);
         } else if (!closed && target.kind() != ConnectionKind.LIVE) {
@@ -177,7 +179,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
     public void onMessage(ByteBuf message) {
         lastReceiveMs = shard.getTimeMs();
         consumedBytes += message.readableBytes();
-        // A client's request may be waiting for the answer to a message without entries, which needs no disk write.
+        // A client's request may be waiting for the response to a message without entries, which needs no disk write.
         boolean hasEntries = message.readableBytes() > LeaderMessages.HEADER_SIZE;
         LeaderMessages.readMessage(message, this);
         scheduleSend(target.kind() == ConnectionKind.LIVE
@@ -273,10 +275,10 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
     }
 
     @Override
-    public void onMarkerId(long streamId, long markerId) {
+    public void onEpochMarkerId(long streamId, long markerId) {
         InboundStream stream = findReceivingStream(streamId);
         if (stream != null) {
-            stream.setMarkerId(markerId);
+            stream.setEpochMarkerId(markerId);
         }
     }
 

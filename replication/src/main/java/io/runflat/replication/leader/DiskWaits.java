@@ -5,7 +5,7 @@ public final class DiskWaits {
     /** Far above the duration of a read from a healthy disk. */
     private static final long SLOW_READ_MS = 250;
 
-    /** Covers the backoff between the refusal of a held batch and its retry. */
+    /** Covers the backoff between the rejection of a held batch and its retry. */
     private static final long HELD_BATCH_RETENTION_MS = 2_000;
 
     private static final long NO_WAIT = Long.MAX_VALUE;

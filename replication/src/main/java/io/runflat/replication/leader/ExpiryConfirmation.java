@@ -24,8 +24,9 @@ final class ExpiryConfirmation {
     }
 
     /**
-     * Keeps an earlier expiry, which a slow lease could otherwise never follow. The next check repeats this one. Nothing
-     * expires while logs are retained after a loss of metadata, which may have included the topic's current settings.
+     * Keeps an earlier expiry, which a slow lease could otherwise never follow. The next check repeats this one.
+     * Nothing expires while logs are retained after a loss of metadata, which may have included the topic's current
+     * settings.
      */
     void addExpiry(long endOffset) {
         ShardContext shard = replica.getShard();

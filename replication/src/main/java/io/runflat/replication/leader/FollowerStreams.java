@@ -156,10 +156,10 @@ final class FollowerStreams {
     }
 
     /** Returns whether a request remains open. {@code retryTask} then runs after the next message of each follower. */
-    boolean answerConfirmationRequests(LongPredicate isConfirmedAfter, Runnable retryTask) {
+    boolean respondToConfirmationRequests(LongPredicate isConfirmedAfter, Runnable retryTask) {
         boolean hasOpenRequest = false;
         for (int index = 0; index < streams.size(); index++) {
-            hasOpenRequest |= streams.get(index).answerConfirmationRequest(isConfirmedAfter);
+            hasOpenRequest |= streams.get(index).respondToConfirmationRequest(isConfirmedAfter);
         }
         if (hasOpenRequest) {
             streams.stream()
@@ -171,14 +171,14 @@ final class FollowerStreams {
 
     private void updateLag(ReplicaProgress follower, long nowMs) {
         OutboundStream stream = findStream(follower);
-        ReplicationSender sender = stream != null ? stream.getSender() : findSilentSender(follower);
-        long silenceMs = 0;
+        ReplicationSender sender = stream != null ? stream.getSender() : findUnresponsiveSender(follower);
+        long idleTimeMs = 0;
         long timeoutMs = follower.subscription == null ? getSubscriptionTimeoutMs() : LagDetector.BASE_TIMEOUT_MS;
         if (sender != null) {
-            silenceMs = sender.getSilenceMs();
+            idleTimeMs = sender.getIdleTimeMs();
             timeoutMs = sender.getLagTimeoutMs();
         }
-        follower.lag.updateStatus(nowMs, follower.receivedOffset, log.getEndOffset(), silenceMs, timeoutMs);
+        follower.lag.updateStatus(nowMs, follower.receivedOffset, log.getEndOffset(), idleTimeMs, timeoutMs);
     }
 
     private long getSubscriptionTimeoutMs() {
@@ -186,12 +186,15 @@ final class FollowerStreams {
         return isNewPartition ? LagDetector.CREATION_TIMEOUT_MS : LagDetector.SUBSCRIPTION_TIMEOUT_MS;
     }
 
-    /** A follower that has timed out on the connection of other partitions gets no further time to subscribe to this one. */
-    private @Nullable ReplicationSender findSilentSender(ReplicaProgress follower) {
+    /**
+     * A follower that has timed out on the connection of other partitions gets no further time to subscribe to this
+     * one.
+     */
+    private @Nullable ReplicationSender findUnresponsiveSender(ReplicaProgress follower) {
         if (follower.receivedOffset == log.getEndOffset()) {
             return null;
         }
         ReplicationSender sender = senders.findLiveSender(follower.brokerId);
-        return sender != null && sender.getSilenceMs() > sender.getLagTimeoutMs() ? sender : null;
+        return sender != null && sender.getIdleTimeMs() > sender.getLagTimeoutMs() ? sender : null;
     }
 }

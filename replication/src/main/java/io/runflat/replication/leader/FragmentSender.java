@@ -8,8 +8,8 @@ import io.runflat.replication.protocol.LeaderMessages;
 import io.runflat.replication.state.ShardContext;
 
 /**
- * Sends a large batch in fragments, so that the other streams of its connection get their turns in between. One batch per
- * connection is in transit, which bounds the memory at both ends.
+ * Sends a large batch in fragments, so that the other streams of its connection get their turns in between. One batch
+ * per connection is in transit, which bounds the memory at both ends.
  */
 final class FragmentSender {
     /** The other streams wait behind so many bytes of fragments. */
@@ -85,8 +85,8 @@ final class FragmentSender {
     }
 
     /**
-     * Returns whether a response's delay counts toward the broker's health. A batch gives one sample, as it does without fragments:
-     * its transfer saturates any link, so more would look like a sustained delay.
+     * Returns whether a response's delay counts toward the broker's health. A batch gives one sample, as it does
+     * without fragments: its transfer saturates any link, so more would look like a sustained delay.
      */
     boolean takeDelaySample() {
         boolean isFirst = !delaySampled;

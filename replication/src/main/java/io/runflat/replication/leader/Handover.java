@@ -10,15 +10,18 @@ import io.runflat.replication.state.ShardContext;
 /**
  * Times one leader's response to the controller's request for a handover.
  *
- * <p>The commit rule hides a slow disk of the leader, whereas a move can reorder the batches of a producer without idempotence.
- * So a handover for a degraded disk is deferred while such a producer is connected and no other client waits for the disk. Once
- * one does, only a producer that is pipelining defers it, and only for {@link #MAX_BLOCKED_MS}.
+ * <p>The commit rule hides a slow disk of the leader, whereas a move can reorder the batches of a producer without
+ * idempotence. So a handover for a degraded disk is deferred while such a producer is connected and no other client
+ * waits for the disk. Once one does, only a producer that is pipelining defers it, and only for
+ * {@link #MAX_BLOCKED_MS}.
  */
 final class Handover {
-    /** Below the time after which a held batch is refused, which would also reorder. */
+    /** Below the time after which a held batch is rejected, which would also reorder. */
     private static final long MAX_BLOCKED_MS = 15_000;
 
-    /** The controller does not end a deferrable handover, so the leader stops waiting for uncommitted batches itself. */
+    /**
+     * The controller does not end a deferrable handover, so the leader stops waiting for uncommitted batches itself.
+     */
     private static final long COMMIT_WAIT_MS = 300;
 
     private final ReplicaState replica;

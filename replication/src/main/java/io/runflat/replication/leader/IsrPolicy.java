@@ -2,8 +2,8 @@ package io.runflat.replication.leader;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterPartitionsRequest.Admission;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
@@ -97,8 +97,9 @@ final class IsrPolicy {
     }
 
     /**
-     * Replaces a member that blocks commits, even by a follower in a worse condition. Conditions do not show which replica reaches
-     * this leader or still syncs, so after an admission alone the controller could remove the wrong one.
+     * Replaces a member that blocks commits, even by a follower in a worse condition. Conditions do not show which
+     * replica reaches this leader or still syncs, so after an admission alone the controller could remove the wrong
+     * one.
      */
     private void proposeReplacement() {
         for (ReplicaProgress member : replicaSet.getReplicas()) {
@@ -246,8 +247,8 @@ final class IsrPolicy {
     }
 
     /**
-     * The backoff ends once the ISR depends on a member in a worse condition. A degraded follower would displace the demoted member
-     * that has replaced it.
+     * The backoff ends once the ISR depends on a member in a worse condition. A degraded follower would displace the
+     * demoted member that has replaced it.
      */
     private boolean isAdmissionDue(ReplicaProgress follower, BrokerInfo broker, Subscription subscription) {
         PartitionInfo info = replica.getInfo();

@@ -1,10 +1,10 @@
 package io.runflat.replication.leader;
 
 import io.runflat.common.CodeProbes;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
-import io.runflat.controller.protocol.ControllerError;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterPartitionsRequest.Admission;
+import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.control.protocol.ControllerError;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.state.ReplicaState;
 import java.util.List;
@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * Carries one partition's single open proposal to the controller.
  *
  * <p>Only a new partition epoch in the metadata settles a proposal. No response does: a delayed copy of a request that
- * timed out or was refused can still be accepted later. A refused proposal is therefore replaced by one that changes
+ * timed out or was rejected can still be accepted later. A rejected proposal is therefore replaced by one that changes
  * nothing except the partition epoch.
  */
 final class IsrProposer {

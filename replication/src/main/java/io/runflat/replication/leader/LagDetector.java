@@ -1,21 +1,23 @@
 package io.runflat.replication.leader;
 
-import io.runflat.common.RelapseBackoff;
+import io.runflat.common.FlappingBackoff;
 
 /** Measures how long one follower leaves data unacknowledged, and delays the readmission of one that keeps lagging. */
 final class LagDetector {
     static final long BASE_TIMEOUT_MS = 250;
     /** A follower subscribes only after it has applied the election, which can take longer than a round trip. */
     static final long SUBSCRIPTION_TIMEOUT_MS = 1_000;
-    /** The same for a new partition without records. Brokers open the replicas of a large topic over several seconds. */
+    /**
+     * The same for a new partition without records. Brokers open the replicas of a large topic over several seconds.
+     */
     static final long CREATION_TIMEOUT_MS = 10_000;
 
-    /** How much longer than the timeout a follower that cannot be removed may lag before writes are refused. */
+    /** How much longer than the timeout a follower that cannot be removed may lag before writes are rejected. */
     static final long UNAVAILABLE_DELAY_MS = 750;
 
     private static final long MIN_READMISSION_DELAY_MS = 500;
     private static final int MAX_BACKOFF_FACTOR = 32;
-    private static final long RELAPSE_WINDOW_MS = 60_000;
+    private static final long FLAPPING_WINDOW_MS = 60_000;
 
     enum Status {
         IN_SYNC,
@@ -23,7 +25,7 @@ final class LagDetector {
         UNAVAILABLE
     }
 
-    private final RelapseBackoff backoff = new RelapseBackoff(MAX_BACKOFF_FACTOR, RELAPSE_WINDOW_MS);
+    private final FlappingBackoff backoff = new FlappingBackoff(MAX_BACKOFF_FACTOR, FLAPPING_WINDOW_MS);
     private Status status = Status.IN_SYNC;
     /** The log end at {@link #probeTimeMs}. Lag is the age of a probe that the follower has not passed. */
     private long probeOffset;
@@ -42,15 +44,15 @@ final class LagDetector {
     }
 
     /**
-     * {@code silenceMs} is how long the follower's connection has left any message unanswered. Without it, each partition
+     * {@code idleTimeMs} is how long the follower's connection has left any message pending. Without it, each partition
      * would start its own timeout at its next append, and a producer's connection would wait for them in series.
      */
-    void updateStatus(long nowMs, long receivedOffset, long endOffset, long silenceMs, long timeoutMs) {
+    void updateStatus(long nowMs, long receivedOffset, long endOffset, long idleTimeMs, long timeoutMs) {
         if (receivedOffset >= probeOffset) {
             probeOffset = endOffset;
             probeTimeMs = nowMs;
         }
-        long lagMs = Math.max(nowMs - probeTimeMs, receivedOffset < endOffset ? silenceMs : 0);
+        long lagMs = Math.max(nowMs - probeTimeMs, receivedOffset < endOffset ? idleTimeMs : 0);
         if (lagMs > timeoutMs + UNAVAILABLE_DELAY_MS) {
             status = Status.UNAVAILABLE;
         } else {
@@ -74,8 +76,8 @@ final class LagDetector {
     }
 
     /**
-     * Called when the follower falls behind the live stream. If that recurs before its readmission, it cannot keep up, and a
-     * skip must not get it admitted: the delay starts again, even if it has already ended.
+     * Called when the follower falls behind the live stream. If that recurs before its readmission, it cannot keep up,
+     * and a skip must not get it admitted: the delay starts again, even if it has already ended.
      */
     void recordCatchUp(long nowMs) {
         if (awaitingReadmission && ++catchUpCountSinceRemoval > 1) {

@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.Checks;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
@@ -44,12 +44,12 @@ public final class Leader implements OutboundStream.Listener {
     private final Handover handover;
     private final long startTimeMs;
     private final Ticker.Task tickTask;
-    private final Runnable confirmationTask = this::answerConfirmationRequests;
+    private final Runnable confirmationTask = this::respondToConfirmationRequests;
 
     /** The end of the last batch without a producer ID, which a retry would duplicate. */
     private long drainOffset;
 
-    private boolean markerCommitted;
+    private boolean epochMarkerCommitted;
     private boolean enoughReplicas;
     private boolean resigned;
 
@@ -73,7 +73,7 @@ public final class Leader implements OutboundStream.Listener {
         replica.getAwaitedRetries().truncateTo(log.getEndOffset());
         replica.getLastRetries().startLeaderEpoch(epoch, log.getEpochHistory()::findEpochEnd);
         // The time distinguishes two copies of one directory.
-        log.appendMarker(
+        log.appendEpochMarker(
                 epoch,
                 replica.getDirectory().getId().value()
                         + shard.getLoop().getClock().getWallClockMs());
@@ -90,8 +90,8 @@ public final class Leader implements OutboundStream.Listener {
         return diskWaits;
     }
 
-    public boolean isMarkerCommitted() {
-        return markerCommitted;
+    public boolean isEpochMarkerCommitted() {
+        return epochMarkerCommitted;
     }
 
     /** Returns whether the leader has a read lease, from the controller or from the ISR. */
@@ -111,7 +111,7 @@ public final class Leader implements OutboundStream.Listener {
         if (follower == null || broker == null) {
             return false;
         }
-        boolean canServe = markerCommitted
+        boolean canServe = epochMarkerCommitted
                 && shard.hasLease()
                 && shard.getImage().clusterVersion() >= ClusterVersion.SLOTS
                 && follower.inIsr
@@ -188,8 +188,9 @@ public final class Leader implements OutboundStream.Listener {
     }
 
     /**
-     * The offsets below {@code endOffset} exceed the topic's retention limits. Until a deletion commits, they
-     * can be neither read nor reported as deleted. So they stay while too few replicas are in sync, unless one needs the space.
+     * The offsets below {@code endOffset} exceed the topic's retention limits. Until a deletion commits, they can be
+     * neither read nor reported as deleted. So they stay while too few replicas are in sync, unless one needs the
+     * space.
      */
     public void onRecordsExpired(long endOffset) {
         if (hasEnoughReplicas() || replica.hasBrokerWithFullDirectory()) {
@@ -271,14 +272,17 @@ public final class Leader implements OutboundStream.Listener {
 
     @Override
     public void onConfirmationRequest() {
-        answerConfirmationRequests();
+        respondToConfirmationRequests();
         tickTask.activate();
     }
 
-    /** A follower's client needs the same evidence for the end of the log as the leader's. Returns whether a request remains open. */
-    private boolean answerConfirmationRequests() {
-        return streams.answerConfirmationRequests(
-                timeNanos -> markerCommitted && confirmAfter(timeNanos), confirmationTask);
+    /**
+     * A follower's client needs the same evidence for the end of the log as the leader's. Returns whether a request
+     * remains open.
+     */
+    private boolean respondToConfirmationRequests() {
+        return streams.respondToConfirmationRequests(
+                timeNanos -> epochMarkerCommitted && confirmAfter(timeNanos), confirmationTask);
     }
 
     @Override
@@ -335,9 +339,9 @@ public final class Leader implements OutboundStream.Listener {
             replica.advanceHighWatermark(highWatermark);
         }
         // A log that a shutdown has closed keeps its committed offset, which may be below the marker.
-        if (!markerCommitted && log.getCommittedOffset() >= highWatermark) {
-            markerCommitted = true;
-            logStart.onMarkerCommitted();
+        if (!epochMarkerCommitted && log.getCommittedOffset() >= highWatermark) {
+            epochMarkerCommitted = true;
+            logStart.onEpochMarkerCommitted();
             adoptFollowerLogStart();
             replica.notifyListeners();
         }
@@ -385,7 +389,7 @@ public final class Leader implements OutboundStream.Listener {
             isrPolicy.proposeAdmissions();
         }
         boolean completionPending = isrPolicy.proposeCompletions(handover.isStarted());
-        boolean confirmationPending = answerConfirmationRequests();
+        boolean confirmationPending = respondToConfirmationRequests();
         return followersBusy
                 || confirmationPending
                 || completionPending

@@ -12,11 +12,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commits the changes of a leader's log start. Clients learn of a deletion only once it is committed, so no record that they
- * saw deleted can return.
+ * Commits the changes of a leader's log start. Clients learn of a deletion only once it is committed, so no record that
+ * they saw deleted can return.
  *
- * <p>A change is <em>replicated</em> once no election can lower the log start below it. It is <em>committed</em> once the read
- * leases have also ended of the replicas that may lack it: earlier leaders, and followers that have left the ISR.
+ * <p>A change is <em>replicated</em> once no election can lower the log start below it. It is <em>committed</em> once
+ * the read leases have also ended of the replicas that may lack it: earlier leaders, and followers that have left the
+ * ISR.
  */
 final class LogStartTracker {
     private static final long NOT_REPLICATED = Long.MAX_VALUE;
@@ -89,7 +90,9 @@ final class LogStartTracker {
         return log.getStartOffset() > trackedOffset;
     }
 
-    /** {@code callback} runs at the commit, or with an error after {@code timeoutMs}. The change itself never expires. */
+    /**
+     * {@code callback} runs at the commit, or with an error after {@code timeoutMs}. The change itself never expires.
+     */
     void addChange(long startOffset, int timeoutMs, @Nullable Consumer<PartitionError> callback) {
         Change change = new Change(startOffset, log.getEndOffset());
         change.deadlineMs = shard.getTimeMs() + timeoutMs;
@@ -99,7 +102,7 @@ final class LogStartTracker {
     }
 
     /** The initial log start precedes the marker on every stream, so it commits with the marker. */
-    void onMarkerCommitted() {
+    void onEpochMarkerCommitted() {
         committedOffset = Math.max(committedOffset, initialOffset);
     }
 

@@ -162,8 +162,10 @@ final class OutboundStream implements ReplicationSender.Stream {
         listener.onConfirmationRequest();
     }
 
-    /** Answers the open request if {@code isConfirmedAfter} accepts its arrival time. Returns whether it remains open. */
-    boolean answerConfirmationRequest(LongPredicate isConfirmedAfter) {
+    /**
+     * Answers the open request if {@code isConfirmedAfter} accepts its arrival time. Returns whether it remains open.
+     */
+    boolean respondToConfirmationRequest(LongPredicate isConfirmedAfter) {
         if (closed || confirmationRequestNanos == null) {
             return false;
         }
@@ -322,7 +324,7 @@ final class OutboundStream implements ReplicationSender.Stream {
         while (true) {
             LogPosition nextMarker = sentEpoch == log.getEndEpoch()
                     ? null
-                    : log.getEpochHistory().findNextMarker(sentEpoch);
+                    : log.getEpochHistory().findNextEpochMarker(sentEpoch);
             long epochEndOffset = nextMarker == null ? log.getEndOffset() : nextMarker.offset();
             ReadStatus status = ReadStatus.OK;
             if (sentEpoch != LogPosition.NO_EPOCH && sentStartOffset < log.getStartOffset()) {
@@ -335,13 +337,15 @@ final class OutboundStream implements ReplicationSender.Stream {
                 return status;
             }
             sentEpoch = nextMarker.epoch();
-            if (sender.getProtocolVersion() >= LeaderMessages.MARKER_ID_VERSION) {
-                LeaderMessages.writeMarkerId(message, id, log.findMarkerId(sentEpoch));
+            if (sender.getProtocolVersion() >= LeaderMessages.EPOCH_MARKER_ID_VERSION) {
+                LeaderMessages.writeEpochMarkerId(message, id, log.findEpochMarkerId(sentEpoch));
             }
         }
     }
 
-    /** The start offset may be inside a batch. The follower accepts it only after a data entry has committed that batch. */
+    /**
+     * The start offset may be inside a batch. The follower accepts it only after a data entry has committed that batch.
+     */
     private ReadStatus writeUpToLogStart(ByteBuf message, long endOffset, int chunkEndIndex) {
         ReadStatus status;
         long previousOffset;
@@ -386,7 +390,9 @@ final class OutboundStream implements ReplicationSender.Stream {
         return status;
     }
 
-    /** Protocol version 1 has no entry for it, so it gets a placeholder batch in the data entry at {@code batchesIndex}. */
+    /**
+     * Protocol version 1 has no entry for it, so it gets a placeholder batch in the data entry at {@code batchesIndex}.
+     */
     private void writeLostRange(ByteBuf message, int batchesIndex, LostRange lost) {
         CodeProbes.recordHit("replication.lost_range_sent");
         if (sender.getProtocolVersion() == 1) {

@@ -1,9 +1,9 @@
 package io.runflat.replication.leader;
 
-import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.protocol.AlterPartitionsRequest;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
-import io.runflat.controller.protocol.ControllerError;
+import io.runflat.control.protocol.AlterPartitionsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.replication.state.CoalescedTask;
 import io.runflat.replication.state.ShardContext;
 import java.util.ArrayList;

@@ -25,7 +25,10 @@ final class ReplicaProgress {
     long receivedOffset = BEFORE_MARKER;
     long durableOffset = BEFORE_MARKER;
     long durableStartOffset;
-    /** Whether its contiguous durable offset is {@link #durableOffset}: the replica has no absent range, even after a crash. */
+    /**
+     * Whether its contiguous durable offset is {@link #durableOffset}: the replica has no absent range, even after a
+     * crash.
+     */
     boolean complete;
 
     int reportedPartitionEpoch = NOT_REPORTED;
@@ -45,7 +48,9 @@ final class ReplicaProgress {
     /** Whether the stream ended because its connection closed. */
     boolean streamLost;
 
-    /** Whether consumers were sent to this follower, which then must not wait for a tick to learn the high watermark. */
+    /**
+     * Whether consumers were sent to this follower, which then must not wait for a tick to learn the high watermark.
+     */
     boolean servesReads;
 
     ReplicaProgress(int brokerId, boolean complete, long nowMs) {

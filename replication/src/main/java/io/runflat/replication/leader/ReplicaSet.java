@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaSet {
     private List<ReplicaProgress> replicas = List.of();
     private int minInsyncReplicas;
-    /** The durable copies required among the reassignment's targets, or 0 until enough of them are in the ISR to complete it. */
+    /**
+     * The durable copies required among the reassignment's targets, or 0 until enough of them are in the ISR to
+     * complete it.
+     */
     private int targetCopyCount;
 
     List<ReplicaProgress> getReplicas() {
@@ -97,8 +100,9 @@ final class ReplicaSet {
     }
 
     /**
-     * Returns whether neither an election nor a recovery election can lower the log start below {@code offset}. A follower
-     * outside the ISR may have received the log up to {@code endOffset} without that start, and must not have a higher position.
+     * Returns whether neither an election nor a recovery election can lower the log start below {@code offset}. A
+     * follower outside the ISR may have received the log up to {@code endOffset} without that start, and must not have
+     * a higher position.
      */
     boolean isStartOffsetDurable(long offset, long endOffset) {
         int copyCount = 0;

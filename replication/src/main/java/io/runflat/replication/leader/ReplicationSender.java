@@ -40,7 +40,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
     private static final int MAX_UNFRAGMENTED_BYTES = ConnectionKind.LIVE.getWindowBytes() / 2;
     private static final long KEEP_ALIVE_INTERVAL_MS = RECENT_RESPONSE_MS / 2;
     private static final long RECENT_RESPONSE_NANOS = TimeUnit.MILLISECONDS.toNanos(RECENT_RESPONSE_MS);
-    private static final long SILENCE_TIMEOUT_MS = 10_000;
+    private static final long IDLE_TIMEOUT_MS = 10_000;
     private static final long MAX_LAG_TIMEOUT_MS = 5_000;
     private static final int LAG_TIMEOUT_PER_DELAY = 8;
     private static final int DELAY_SMOOTHING_SAMPLES = 16;
@@ -101,7 +101,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
     private long lastSendMs;
     private long lastReceiveMs;
     private long lastReceiveNanos;
-    private long firstUnansweredSendMs = NOT_WAITING;
+    private long firstPendingSendMs = NOT_WAITING;
     private boolean closed;
 
     ReplicationSender(
@@ -150,10 +150,12 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
                 && lastSubscription.brokerEpoch() == broker.epoch();
     }
 
-    /** Fragments have a smaller window, so a follower that responds gets proportionally more time for the same backlog. */
+    /**
+     * Fragments have a smaller window, so a follower that responds gets proportionally more time for the same backlog.
+     */
     long getLagTimeoutMs() {
         long timeoutMs = getResponseTimeoutMs();
-        return fragments.isTransferring() && getSilenceMs() <= timeoutMs
+        return fragments.isTransferring() && getIdleTimeMs() <= timeoutMs
                 ? Math.min(timeoutMs * kind.getWindowBytes() / FragmentSender.WINDOW_BYTES, MAX_LAG_TIMEOUT_MS)
                 : timeoutMs;
     }
@@ -175,7 +177,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
             return true;
         }
         // One response covers several messages, and echoes the time of the oldest.
-        if (!closed && (lastSendNanos - timeNanos < 0 || firstUnansweredSendMs == NOT_WAITING)) {
+        if (!closed && (lastSendNanos - timeNanos < 0 || firstPendingSendMs == NOT_WAITING)) {
             sendMessage(startMessage(0));
         }
         return false;
@@ -187,8 +189,8 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
     }
 
     /** Returns the time since the first message that was sent after the follower's last one, or 0. */
-    long getSilenceMs() {
-        return Math.max(0, shard.getTimeMs() - firstUnansweredSendMs);
+    long getIdleTimeMs() {
+        return Math.max(0, shard.getTimeMs() - firstPendingSendMs);
     }
 
     void addExpectedBytes(int byteCount) {
@@ -229,7 +231,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
             sendTask.requestRun();
         } else if (!sendTask.isRequested()) {
             long intervalNanos = SendInterval.computeNanos(
-                    acknowledgmentDelayNanos, lastDataStreamCount, firstUnansweredSendMs != NOT_WAITING);
+                    acknowledgmentDelayNanos, lastDataStreamCount, firstPendingSendMs != NOT_WAITING);
             sendTask.requestRunWithin(lastSendNanos + intervalNanos - getNanos());
         }
     }
@@ -284,7 +286,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
 
     private void sendMessage(ByteBuf message) {
         creditBytes -= message.readableBytes();
-        firstUnansweredSendMs = Math.min(firstUnansweredSendMs, shard.getTimeMs());
+        firstPendingSendMs = Math.min(firstPendingSendMs, shard.getTimeMs());
         connection.send(message);
     }
 
@@ -295,7 +297,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
             releaseCredit();
             scheduleSend();
         }
-        if (!closed && shard.getTimeMs() - lastReceiveMs > SILENCE_TIMEOUT_MS) {
+        if (!closed && shard.getTimeMs() - lastReceiveMs > IDLE_TIMEOUT_MS) {
             connection.close();
             onClosed(CloseCause.FAILED);
         } else if (!closed && shard.getTimeMs() - lastSendMs > KEEP_ALIVE_INTERVAL_MS) {
@@ -308,7 +310,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
     public void onMessage(ByteBuf message) {
         lastReceiveMs = shard.getTimeMs();
         lastReceiveNanos = getNanos();
-        firstUnansweredSendMs = NOT_WAITING;
+        firstPendingSendMs = NOT_WAITING;
         FollowerMessages.readMessage(message, this);
         if (!responseListeners.isEmpty()) {
             List<Runnable> listeners = List.copyOf(responseListeners);

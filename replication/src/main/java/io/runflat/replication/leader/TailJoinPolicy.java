@@ -10,8 +10,8 @@ import io.runflat.storage.PartitionLog;
 
 /**
  * Decides when a follower skips to the high watermark instead of catching up. A skip lets it count for commits at once,
- * and leaves it an absent range to backfill. It never passes the high watermark, because the follower would then count as
- * a durable copy of records that it does not hold.
+ * and leaves it an absent range to backfill. It never passes the high watermark, because the follower would then count
+ * as a durable copy of records that it does not hold.
  */
 final class TailJoinPolicy {
     /** Bounds the time until a follower can be admitted, however many partitions share its catch-up connection. */
@@ -47,7 +47,7 @@ final class TailJoinPolicy {
                 && !replica.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME);
     }
 
-    /** Such a follower refuses committed batches, but can store the skip and the epoch marker. */
+    /** Such a follower rejects committed batches, but can store the skip and the epoch marker. */
     private static boolean hasFullDirectory(ShardContext shard, ReplicaProgress follower) {
         BrokerInfo broker = shard.findBroker(follower.brokerId);
         return broker != null

@@ -1,4 +1,7 @@
-/** The leader role: appends, the high watermark, ISR proposals and the streams to followers. Owned by the shard's event loop. */
+/**
+ * The leader role: appends, the high watermark, ISR proposals and the streams to followers. Owned by the shard's event
+ * loop.
+ */
 @NullMarked
 package io.runflat.replication.leader;
 

@@ -4,7 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.PartitionId;
 
 /**
- * Asks a replica of a compacted partition for the offset below which it needs no tombstone. The response is that offset.
+ * Asks a replica of a compacted partition for the offset below which it needs no tombstone. The response is that
+ * offset.
  *
  * @param expiredOffset the sender's offset. The replica compacts up to it, whatever its dirty ratio
  */

@@ -9,7 +9,7 @@ import io.runflat.common.PartitionId;
 public final class FollowerMessages {
     /** A reported offset whose position does not yet include the leader's epoch marker. */
     public static final long BEFORE_MARKER = -1;
-    /** The echoed time of a message that answers no new leader message. */
+    /** The echoed time of a message that responses no new leader message. */
     public static final long NO_ECHO = Long.MIN_VALUE;
 
     public static final int HEADER_SIZE = Long.BYTES + Integer.BYTES;
@@ -40,7 +40,10 @@ public final class FollowerMessages {
 
         void onUnsubscribe(long streamId);
 
-        /** Since version 3. Asks for {@link LeaderMessages.Handler#onConfirmation}. At most one request per stream is open. */
+        /**
+         * Since version 3. Asks for {@link LeaderMessages.Handler#onConfirmation}. At most one request per stream is
+         * open.
+         */
         void onConfirmationRequest(long streamId);
     }
 

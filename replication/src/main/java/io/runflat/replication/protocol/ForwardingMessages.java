@@ -8,8 +8,8 @@ import io.runflat.common.RecordBatches;
 /**
  * The messages with which a broker passes a client's batch to the partition's leader. Since protocol version 2.
  *
- * <p>Since version 3, each message starts with a boolean that says whether it is a probe or its answer. The answer has the leader's
- * monotonic time, which the following requests return in their {@link Conditions}.
+ * <p>Since version 3, each message starts with a boolean that says whether it is a probe or its response. The response
+ * has the leader's monotonic time, which the following requests return in their {@link Conditions}.
  */
 public final class ForwardingMessages {
     public static final int CONDITIONS_VERSION = 3;
@@ -38,12 +38,13 @@ public final class ForwardingMessages {
     }
 
     /**
-     * Precedes a request since version 3. The leader refuses a batch for which the time, the epoch or the version is outdated.
+     * Precedes a request since version 3. The leader rejects a batch for which the time, the epoch or the version is
+     * outdated.
      *
-     * @param leaderTimeMs from the answer to a recent probe
+     * @param leaderTimeMs from the response to a recent probe
      * @param metadataVersion the ACLs that allowed the batch are at least as new as this version
-     * @param identicalCount how many unanswered batches of the same client connection have the same checksum; this one is no retry
-     *     of those
+     * @param identicalCount how many pending batches of the same client connection have the same checksum; this one is
+     *     no retry of those
      */
     public record Conditions(long leaderTimeMs, int leaderEpoch, long metadataVersion, int identicalCount) {
         public static final int SIZE = 2 * Long.BYTES + 2 * Integer.BYTES;

@@ -16,7 +16,7 @@ public final class LeaderMessages {
 
     public static final int AWAITED_RETRIES_VERSION = 3;
     public static final int CONFIRMATION_VERSION = 3;
-    public static final int MARKER_ID_VERSION = 3;
+    public static final int EPOCH_MARKER_ID_VERSION = 3;
     public static final int FRAGMENT_VERSION = 3;
 
     private static final byte DATA = 1;
@@ -33,7 +33,7 @@ public final class LeaderMessages {
     private static final byte RETRIES_CLEARED = 22;
     private static final byte CONFIRMATION = 23;
     private static final byte LOG_OUTLINE = 24;
-    private static final byte MARKER_ID = 25;
+    private static final byte EPOCH_MARKER_ID = 25;
     private static final byte LAST_RETRY = 30;
     private static final byte FRAGMENT = 31;
 
@@ -44,17 +44,21 @@ public final class LeaderMessages {
         void onData(long streamId, int epoch, long highWatermark, ByteBuf source, int index, int length);
 
         /**
-         * Since version 3. The bytes from {@code position} of one batch of {@code batchBytes}, which continues the stream's last
-         * data entry. The fragments of two batches are not interleaved.
+         * Since version 3. The bytes from {@code position} of one batch of {@code batchBytes}, which continues the
+         * stream's last data entry. The fragments of two batches are not interleaved.
          */
         void onFragment(long streamId, int batchBytes, int position, ByteBuf fragment);
 
-        /** The leader no longer has the data that the follower needs. The stream continues from the snapshot after its last piece. */
+        /**
+         * The leader no longer has the data that the follower needs. The stream continues from the snapshot after its
+         * last piece.
+         */
         void onSnapshotPiece(long streamId, SnapshotPiece piece);
 
         /**
-         * Since version 2. The next snapshot is at the high watermark: the follower keeps its data, and the offsets up to the
-         * snapshot become an absent range of about {@code absentBytes}. The leader's log starts at {@code startOffset}.
+         * Since version 2. The next snapshot is at the high watermark: the follower keeps its data, and the offsets up
+         * to the snapshot become an absent range of about {@code absentBytes}. The leader's log starts at
+         * {@code startOffset}.
          */
         void onSkip(long streamId, long absentBytes, long startOffset);
 
@@ -64,13 +68,14 @@ public final class LeaderMessages {
         void onLogOutline(long streamId, LogOutline outline);
 
         /** Since version 3. Precedes the data entry that implies the marker. */
-        void onMarkerId(long streamId, long markerId);
+        void onEpochMarkerId(long streamId, long markerId);
 
         /** Since version 2. No replica has the next offsets, which are in the epoch of the last data entry. */
         void onLostRange(long streamId, LostRange lost);
 
-        /** Since version 2. The leader knows that tombstones below {@code purgeOffset} are removed. No replica has removed any at or
-         * above the leader's {@code cleanOffset}.
+        /**
+         * Since version 2. The leader knows that tombstones below {@code purgeOffset} are removed. No replica has
+         * removed any at or above the leader's {@code cleanOffset}.
          */
         void onCompactionOffsets(long streamId, long purgeOffset, long cleanOffset);
 
@@ -86,7 +91,9 @@ public final class LeaderMessages {
         /** Since version 3. Precedes the batches that were appended after the retry. */
         void onLastRetry(long streamId, LastRetry retry);
 
-        /** Since version 3. {@code highWatermark} covers every commit before the leader received the follower's request. */
+        /**
+         * Since version 3. {@code highWatermark} covers every commit before the leader received the follower's request.
+         */
         void onConfirmation(long streamId, long highWatermark);
 
         /** Ends the stream. {@code epochEnd} ends the leader's highest epoch at or below the follower's last one. */
@@ -149,8 +156,8 @@ public final class LeaderMessages {
         Fields.writeEntryHeader(message, LOG_START, streamId).writeLong(startOffset);
     }
 
-    public static void writeMarkerId(ByteBuf message, long streamId, long markerId) {
-        Fields.writeEntryHeader(message, MARKER_ID, streamId).writeLong(markerId);
+    public static void writeEpochMarkerId(ByteBuf message, long streamId, long markerId) {
+        Fields.writeEntryHeader(message, EPOCH_MARKER_ID, streamId).writeLong(markerId);
     }
 
     public static void writeLogOutline(ByteBuf message, long streamId, LogOutline outline) {
@@ -220,7 +227,7 @@ public final class LeaderMessages {
                 case SKIP -> handler.onSkip(streamId, Fields.readLong(message), Fields.readLong(message));
                 case LOST_RANGE -> handler.onLostRange(streamId, LostRange.readFrom(message));
                 case LOG_START -> handler.onLogStart(streamId, Fields.readLong(message));
-                case MARKER_ID -> handler.onMarkerId(streamId, Fields.readLong(message));
+                case EPOCH_MARKER_ID -> handler.onEpochMarkerId(streamId, Fields.readLong(message));
                 case LOG_OUTLINE ->
                     handler.onLogOutline(streamId, LogOutline.readFrom(message.readSlice(Fields.readLength(message))));
                 case COMPACTION_OFFSETS ->

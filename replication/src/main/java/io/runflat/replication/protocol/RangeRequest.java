@@ -7,11 +7,11 @@ import io.runflat.common.PartitionId;
 import io.runflat.storage.WorkClass;
 
 /**
- * Asks any replica for its data in a range. The response starts with a {@link RangeResponse}. Protocol version 1 has only
- * {@code partitionId} and {@code offset}.
+ * Asks any replica for its data in a range. The response starts with a {@link RangeResponse}. Protocol version 1 has
+ * only {@code partitionId} and {@code offset}.
  *
- * @param anchorOffset if the replica stores this offset in a range that starts above {@code offset}, the response starts
- *     there; or {@link #NO_ANCHOR}
+ * @param anchorOffset if the replica stores this offset in a range that starts above {@code offset}, the response
+ *     starts there; or {@link #NO_ANCHOR}
  */
 public record RangeRequest(PartitionId partitionId, long offset, long endOffset, long anchorOffset, Purpose purpose) {
     public enum Purpose {

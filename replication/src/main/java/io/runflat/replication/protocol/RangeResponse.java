@@ -7,14 +7,14 @@ import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.CompactionState;
 import io.runflat.storage.EpochMarker;
-import io.runflat.storage.MarkerCodec;
+import io.runflat.storage.EpochMarkerCodec;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.RangeData;
 import io.runflat.storage.WriteTimes;
 import java.util.List;
 
 /**
- * The answer to a {@link RangeRequest}.
+ * The response to a {@link RangeRequest}.
  *
  * @param startOffset the start offset of the replica's log
  * @param offset the offset that {@code data} answers for: the requested one, or a higher one for an anchor
@@ -65,15 +65,15 @@ public record RangeResponse(long startOffset, long offset, int leaderEpoch, Rang
                 "Repair response has an invalid range and held end offset: range=%s, heldEndOffset=%s",
                 range,
                 heldEndOffset);
-        List<EpochMarker> markers = protocolVersion >= LeaderMessages.MARKER_ID_VERSION
-                ? MarkerCodec.readMarkersWithIds(message)
+        List<EpochMarker> markers = protocolVersion >= LeaderMessages.EPOCH_MARKER_ID_VERSION
+                ? EpochMarkerCodec.readEpochMarkersWithIds(message)
                 : List.of();
         return new RangeResponse(
                 startOffset, offset, leaderEpoch, new RangeData.Records(message, range, heldEndOffset, times), markers);
     }
 
     public int getMaxSizeBytes() {
-        return MAX_HEADER_SIZE + markers.size() * (MarkerCodec.MARKER_BYTES + Long.BYTES) + getDataBytes();
+        return MAX_HEADER_SIZE + markers.size() * (EpochMarkerCodec.MARKER_BYTES + Long.BYTES) + getDataBytes();
     }
 
     public int getDataBytes() {
@@ -91,8 +91,8 @@ public record RangeResponse(long startOffset, long offset, int leaderEpoch, Rang
                 message.writeLong(heldEndOffset).writeLong(times.writeTimeMs());
                 times.compaction().writeTo(message);
             }
-            if (protocolVersion >= LeaderMessages.MARKER_ID_VERSION) {
-                MarkerCodec.writeMarkersWithIds(message, markers);
+            if (protocolVersion >= LeaderMessages.EPOCH_MARKER_ID_VERSION) {
+                EpochMarkerCodec.writeEpochMarkersWithIds(message, markers);
             }
             message.writeBytes(bytes, bytes.readerIndex(), bytes.readableBytes());
         }

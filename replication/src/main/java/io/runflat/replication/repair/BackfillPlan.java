@@ -9,8 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Visits the absent ranges of a log newest first, so that retention removes the other end. A peer chooses the start of each
- * window, which is one of its segments. Within a window, fetches ascend.
+ * Visits the absent ranges of a log newest first, so that retention removes the other end. A peer chooses the start of
+ * each window, which is one of its segments. Within a window, fetches ascend.
  */
 final class BackfillPlan implements FetchPlan {
     private final ReplicaState replica;

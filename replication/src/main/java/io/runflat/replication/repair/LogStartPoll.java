@@ -8,7 +8,9 @@ import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.PartitionLog;
 
-/** Asks the leader for its log start while a follower's directory is full, because such a follower may have no stream. */
+/**
+ * Asks the leader for its log start while a follower's directory is full, because such a follower may have no stream.
+ */
 final class LogStartPoll {
     private static final long INTERVAL_MS = 2_000;
 

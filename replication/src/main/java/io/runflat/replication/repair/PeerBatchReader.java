@@ -16,8 +16,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads batches from the peers without storing them, for the key map of compaction or for a consumer. It accepts
- * only data that a backfill could store. Owned by the shard's event loop.
+ * Reads batches from the peers without storing them, for the key map of compaction or for a consumer. It accepts only
+ * data that a backfill could store. Owned by the shard's event loop.
  */
 public final class PeerBatchReader {
     /** Consecutive batches that span {@code range}. The receiver releases {@code batches}, which is off the heap. */
@@ -43,8 +43,8 @@ public final class PeerBatchReader {
     }
 
     /**
-     * Reads about 1 MiB of {@code range}, from the batch that contains its start offset. {@code callback} receives null if no
-     * peer supplies that batch or the reader is closed.
+     * Reads about 1 MiB of {@code range}, from the batch that contains its start offset. {@code callback} receives null
+     * if no peer supplies that batch or the reader is closed.
      */
     public void readBatches(OffsetRange range, Consumer<@Nullable Result> callback) {
         queryNextPeer(peers.listPeers().iterator(), range, callback);
@@ -64,7 +64,7 @@ public final class PeerBatchReader {
                         replica.getId(), range.startOffset(), range.endOffset(), RangeRequest.NO_ANCHOR, purpose);
                 peers.sendRequest(peer, request, response -> {
                     Result result = response.data() instanceof RangeData.Records records
-                                    && replica.getLog().findConflictingMarker(response.markers()) == null
+                                    && replica.getLog().findConflictingEpochMarker(response.markers()) == null
                             ? copyBatches(records, range)
                             : null;
                     if (result != null) {
@@ -80,8 +80,8 @@ public final class PeerBatchReader {
     }
 
     /**
-     * Returns null unless {@code records} has a valid batch at the start of {@code range}. A copy that lacks tombstones is
-     * refused while an earlier range may hold their values, since the pass would record that range as clean.
+     * Returns null unless {@code records} has a valid batch at the start of {@code range}. A copy that lacks tombstones
+     * is rejected while an earlier range may hold their values, since the pass would record that range as clean.
      */
     private @Nullable Result copyBatches(RangeData.Records records, OffsetRange range) {
         LogRanges ranges = replica.getLog().getRanges();

@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves one shard's cold reads from its peers, without any access to the local disk. One request runs at a time, and the
- * responses are cached briefly, which bounds the memory at both ends.
+ * Serves one shard's cold reads from its peers, without any access to the local disk. One request runs at a time, and
+ * the responses are cached briefly, which bounds the memory at both ends.
  */
 public final class PeerReadCache {
     private static final int MAX_SIZE_BYTES = 8 << 20;
@@ -61,7 +61,10 @@ public final class PeerReadCache {
         }
     }
 
-    /** Returns false if {@code offset} is not cached. The other parameters are those of {@link io.runflat.storage.PartitionLog#read}. */
+    /**
+     * Returns false if {@code offset} is not cached. The other parameters are those of
+     * {@link io.runflat.storage.PartitionLog#read}.
+     */
     public boolean readBatches(
             ReplicaState replica,
             long offset,

@@ -41,7 +41,10 @@ final class RangeClient implements ConnectionListener {
         return !closed && brokerId == peerId;
     }
 
-    /** {@code timeoutMs} without a received byte, or a lost connection, yields an unavailable response. The response is valid only during the call. */
+    /**
+     * {@code timeoutMs} without a received byte, or a lost connection, yields an unavailable response. The response is
+     * valid only during the call.
+     */
     void sendRequest(RangeRequest request, long timeoutMs, Consumer<RangeResponse> handler) {
         startTimeout(request, timeoutMs, handler);
         sendOpenRequest();

@@ -27,10 +27,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies consecutive data from the peers into one new file, which then replaces those offsets. It ends at the end of the
- * peer's segment, so the copy has that segment's size and write time. The next request overlaps the previous write.
+ * Copies consecutive data from the peers into one new file, which then replaces those offsets. It ends at the end of
+ * the peer's segment, so the copy has that segment's size and write time. The next request overlaps the previous write.
  *
- * <p>Offsets are lost only if every other replica has answered that it lacks them: a peer that is down may hold the last copy.
+ * <p>Offsets are lost only if every other replica has answered that it lacks them: a peer that is down may hold the
+ * last copy.
  */
 final class RangeFetch {
     private static final Logger LOG = LoggerFactory.getLogger(RangeFetch.class);
@@ -143,8 +144,9 @@ final class RangeFetch {
     }
 
     /**
-     * No purge of tombstones has waited for a log that is not admitted, such as an old disk. It may hold a value whose tombstone
-     * another replica has removed, so it supplies a compacted topic only with offsets that every admitted replica lacks.
+     * No purge of tombstones has waited for a log that is not admitted, such as an old disk. It may hold a value whose
+     * tombstone another replica has removed, so it supplies a compacted topic only with offsets that every admitted
+     * replica lacks.
      */
     private boolean mayUsePeer(BrokerInfo peer) {
         return peers.isRunning(peer)
@@ -198,7 +200,7 @@ final class RangeFetch {
             startOffset = response.offset();
             nextOffset = startOffset;
         }
-        EpochMarker conflict = log.findConflictingMarker(response.markers());
+        EpochMarker conflict = log.findConflictingEpochMarker(response.markers());
         if (conflict != null) {
             handleConflict(peerId, conflict.offset());
             return;
@@ -214,7 +216,10 @@ final class RangeFetch {
         }
     }
 
-    /** The peer's records from {@code conflictOffset} on are of another metadata history, although their epochs may match. */
+    /**
+     * The peer's records from {@code conflictOffset} on are of another metadata history, although their epochs may
+     * match.
+     */
     private void handleConflict(int peerId, long conflictOffset) {
         CodeProbes.recordHit("replication.range_of_other_history");
         if (conflictOffset <= Math.max(nextOffset, log.getStartOffset())) {
@@ -240,8 +245,9 @@ final class RangeFetch {
     }
 
     /**
-     * A forced election reuses offsets, so the clean offset of a peer that may have missed it can refer to discarded records.
-     * Offsets from before the election are common to both logs if they are requested or absent, or if a purge has passed them.
+     * A forced election reuses offsets, so the clean offset of a peer that may have missed it can refer to discarded
+     * records. Offsets from before the election are common to both logs if they are requested or absent, or if a purge
+     * has passed them.
      */
     private long findMaxCleanOffset(int peerId, int leaderEpoch) {
         int electionEpoch = replica.getInfo().forcedElectionEpoch();

@@ -5,7 +5,10 @@ import io.runflat.transport.Transport;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Bounds the running fetches of one shard, and with them their memory. Each kind of fetch has its own queue, so none waits for a slower kind. */
+/**
+ * Bounds the running fetches of one shard, and with them their memory. Each kind of fetch has its own queue, so none
+ * waits for a slower kind.
+ */
 public final class RangeFetchScheduler {
     private static final int MAX_RUNNING_REPAIRS = 2;
     private static final int MAX_RUNNING_BACKFILLS = 4;

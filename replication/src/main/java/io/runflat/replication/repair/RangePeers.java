@@ -30,7 +30,10 @@ final class RangePeers {
         this.transport = transport;
     }
 
-    /** Among admitted, healthy peers the connected one comes first, then complete ISR members, and among them undamaged ones and followers. */
+    /**
+     * Among admitted, healthy peers the connected one comes first, then complete ISR members, and among them undamaged
+     * ones and followers.
+     */
     List<BrokerInfo> listPeers() {
         ShardContext shard = replica.getShard();
         PartitionInfo info = replica.getInfo();
@@ -50,8 +53,8 @@ final class RangePeers {
     }
 
     /**
-     * Returns the offset up to which the peer's log start refers to the records of this log. A forced election reuses offsets,
-     * so after one the peer must have followed its leader.
+     * Returns the offset up to which the peer's log start refers to the records of this log. A forced election reuses
+     * offsets, so after one the peer must have followed its leader.
      */
     long findCommonPrefixEnd(int peerId) {
         PartitionInfo info = replica.getInfo();

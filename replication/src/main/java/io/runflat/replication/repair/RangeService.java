@@ -118,7 +118,7 @@ public final class RangeService implements ConnectionListener {
             return new RangeResponse(log.getStartOffset(), offset, LogPosition.NO_EPOCH, data);
         }
         long firstOffset = records.range().startOffset();
-        List<EpochMarker> markers = log.listMarkers(new OffsetRange(firstOffset, endOffset));
+        List<EpochMarker> markers = log.listEpochMarkers(new OffsetRange(firstOffset, endOffset));
         return new RangeResponse(
                 log.getStartOffset(), offset, log.getEpochHistory().findEpochOfOffset(firstOffset), data, markers);
     }
@@ -148,7 +148,10 @@ public final class RangeService implements ConnectionListener {
         sendIfReady(response);
     }
 
-    /** A fetch continues to the end of its range or of the segment. Version 1 names no end, and a throttled fetch needs no speed. */
+    /**
+     * A fetch continues to the end of its range or of the segment. Version 1 names no end, and a throttled fetch needs
+     * no speed.
+     */
     private @Nullable RangeRequest predictNextRequest(RangeRequest request, RangeData data) {
         if (!(data instanceof RangeData.Records records)
                 || connection.getProtocolVersion() == 1

@@ -7,8 +7,8 @@ import io.runflat.storage.PartitionLog;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches from the absent offset at which a reader last waited. Other readers ask again when that range arrives. The first
- * fetch is small, so the wait is short. Later ones grow, so a long replay does not leave many small segments.
+ * Fetches from the absent offset at which a reader last waited. Other readers ask again when that range arrives. The
+ * first fetch is small, so the wait is short. Later ones grow, so a long replay does not leave many small segments.
  */
 final class ReaderPlan implements FetchPlan {
     private static final long NO_OFFSET = -1;

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Visits the corrupt, lost and stale ranges of a log in offset order. */
 final class RepairPlan implements FetchPlan {
-    /** After this many repairs that each revealed corruption right after them, the rest of the segment is copied too. */
+    /**
+     * After this many repairs that each revealed corruption right after them, the rest of the segment is copied too.
+     */
     private static final int MAX_ADJACENT_REPAIRS = 2;
 
     private final PartitionLog log;

@@ -77,6 +77,6 @@ final class CommitStallMonitor {
 
     private static boolean isWaiting(Partition replica) {
         return replica.checkLeader(Partition.ANY_EPOCH) == PartitionError.NONE
-                && (!replica.isMarkerCommitted() || replica.getHighWatermark() < replica.getLogEndOffset());
+                && (!replica.isEpochMarkerCommitted() || replica.getHighWatermark() < replica.getLogEndOffset());
     }
 }

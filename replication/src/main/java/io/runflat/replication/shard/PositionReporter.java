@@ -3,11 +3,11 @@ package io.runflat.replication.shard;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.protocol.ReportPositionsRequest;
-import io.runflat.controller.protocol.ReportPositionsRequest.Answer;
-import io.runflat.controller.protocol.ReportPositionsRequest.Deletion;
-import io.runflat.controller.protocol.ReportPositionsRequest.Search;
+import io.runflat.control.protocol.ReportPositionsRequest;
+import io.runflat.control.protocol.ReportPositionsRequest.Deletion;
+import io.runflat.control.protocol.ReportPositionsRequest.Reply;
+import io.runflat.control.protocol.ReportPositionsRequest.Search;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.state.ReplicaState;
@@ -25,14 +25,14 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * Answers recovery elections, and repeats the answers until they end. A recovering replica has no role, so its position
- * cannot change before the next leader epoch. In a log search, the logs that no replica uses answer too.
+ * Answers recovery elections, and repeats the responses until they end. A recovering replica has no role, so its
+ * position cannot change before the next leader epoch. In a log search, the logs that no replica uses answer too.
  */
 final class PositionReporter {
     private static final long REPEAT_INTERVAL_MS = 250;
     private static final long REQUEST_TIMEOUT_MS = 2_000;
 
-    /** Bounds an answer. The last range then covers all later ones. */
+    /** Bounds a response. The last range then covers all later ones. */
     private static final int MAX_MISSING_RANGE_COUNT = 16;
 
     private static final int MAX_MARKER_COUNT = 32;
@@ -90,10 +90,10 @@ final class PositionReporter {
         startTimesMs = new HashMap<>();
         ClusterImage image = shard.getImage();
         isSearching = isSearching && image.hasLogSearch();
-        List<Answer> answers = findRecoveringLogs(image)
-                .map(replica -> createAnswer(replica, previousStartTimesMs))
+        List<Reply> replies = findRecoveringLogs(image)
+                .map(replica -> createReply(replica, previousStartTimesMs))
                 .toList();
-        if (answers.isEmpty() && !isSearching) {
+        if (replies.isEmpty() && !isSearching) {
             return false;
         }
         requestInFlight = true;
@@ -101,7 +101,7 @@ final class PositionReporter {
         ReportPositionsRequest request = new ReportPositionsRequest(
                 shard.getBrokerId(),
                 shard.getBrokerEpoch(),
-                answers,
+                replies,
                 isSearching ? new Search(image.version(), shardIndex, shardCount, logs.listKnownBrokerIds()) : null);
         controller.send(request, REQUEST_TIMEOUT_MS, shard.getLoop(), response -> {
             requestInFlight = false;
@@ -161,13 +161,13 @@ final class PositionReporter {
                 });
     }
 
-    private Answer createAnswer(ReplicaState replica, Map<ElectionId, Long> previousStartTimesMs) {
+    private Reply createReply(ReplicaState replica, Map<ElectionId, Long> previousStartTimesMs) {
         ElectionId electionId =
                 new ElectionId(replica.getId(), replica.getInfo().leaderEpoch());
         long startTimeMs = previousStartTimesMs.getOrDefault(electionId, shard.getTimeMs());
         startTimesMs.put(electionId, startTimeMs);
         boolean needsComparison = replica.getInfo().isSearchingLogs() || replica.hasMissedForcedElection();
-        return new Answer(
+        return new Reply(
                 replica.getId(),
                 replica.getInfo().leaderEpoch(),
                 replica.getDirectory().getId(),
@@ -178,12 +178,12 @@ final class PositionReporter {
                 listMissingRanges(replica.getLog()),
                 replica.getDirectory().hasDiscardedFrame(),
                 shard.getTimeMs() - startTimeMs,
-                needsComparison ? listLastMarkers(replica.getLog()) : null);
+                needsComparison ? listLastEpochMarkers(replica.getLog()) : null);
     }
 
-    private static List<EpochMarker> listLastMarkers(PartitionLog log) {
+    private static List<EpochMarker> listLastEpochMarkers(PartitionLog log) {
         List<EpochMarker> markers =
-                log.getEndOffset() == 0 ? List.of() : log.listMarkers(new OffsetRange(0, log.getEndOffset()));
+                log.getEndOffset() == 0 ? List.of() : log.listEpochMarkers(new OffsetRange(0, log.getEndOffset()));
         return markers.subList(Math.max(0, markers.size() - MAX_MARKER_COUNT), markers.size());
     }
 

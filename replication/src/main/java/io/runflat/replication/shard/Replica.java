@@ -270,8 +270,8 @@ final class Replica implements Partition, PartitionLog.Listener {
     }
 
     @Override
-    public boolean isMarkerCommitted() {
-        return leader != null && leader.isMarkerCommitted();
+    public boolean isEpochMarkerCommitted() {
+        return leader != null && leader.isEpochMarkerCommitted();
     }
 
     @Override

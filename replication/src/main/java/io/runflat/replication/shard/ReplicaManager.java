@@ -4,8 +4,8 @@ import io.runflat.common.Clock;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.client.MetadataListener;
+import io.runflat.lifecycle.ControllerChannel;
+import io.runflat.lifecycle.MetadataListener;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.replication.Shard;
@@ -78,7 +78,7 @@ public final class ReplicaManager implements Shards, MetadataListener {
         return backfillTracker.getProgress();
     }
 
-    /** See {@link io.runflat.controller.protocol.HealthReport#longTransfer}. Thread-safe. */
+    /** See {@link io.runflat.control.protocol.HealthReport#longTransfer}. Thread-safe. */
     public boolean hasLongTransfer() {
         return shards.stream().anyMatch(ReplicaShard::hasLongTransfer);
     }

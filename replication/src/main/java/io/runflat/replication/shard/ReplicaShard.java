@@ -5,7 +5,7 @@ import io.runflat.common.DirectoryId;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.SlicedWork;
-import io.runflat.controller.client.ControllerChannel;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
@@ -224,7 +224,9 @@ final class ReplicaShard implements Shard {
                 && !info.lacksWritableReplicas(context::findBroker);
     }
 
-    /** An outage assigns all its substitutes in one image, and their simultaneous tail joins would delay live traffic. */
+    /**
+     * An outage assigns all its substitutes in one image, and their simultaneous tail joins would delay live traffic.
+     */
     private void scheduleSubstitute(PartitionId partitionId) {
         if (pendingIds.add(partitionId)) {
             long nowMs = context.getTimeMs();
@@ -268,7 +270,7 @@ final class ReplicaShard implements Shard {
         }
     }
 
-    /** The replica gets the new metadata first, so that its refusals name the new leader. */
+    /** The replica gets the new metadata first, so that its rejections name the new leader. */
     private boolean closeRemovedReplica(TopicInfo topic, PartitionId partitionId) {
         Replica replica = replicas.get(partitionId);
         if (replica != null) {

@@ -174,8 +174,8 @@ final class ShardLogs {
 
     /**
      * Another directory can have a copy, if one was temporarily absent or a deletion was not durable. Only the recorded
-     * directory counts in a recovery election, so its copy wins, and otherwise the one with the highest position. In a log
-     * search, the recorded directory may be outdated, so it only breaks a tie.
+     * directory counts in a recovery election, so its copy wins, and otherwise the one with the highest position. In a
+     * log search, the recorded directory may be outdated, so it only breaks a tie.
      */
     private Optional<DataDirectory> findDirectoryWithLog(TopicInfo topic, PartitionId partitionId) {
         PartitionInfo info = topic.partitions().get(partitionId.index());
@@ -194,8 +194,8 @@ final class ShardLogs {
     }
 
     /**
-     * Selects the healthiest directory, as the controller assumes, then one with spare space, as a drain or rebalance assumes,
-     * and then the one with the fewest logs, so a replaced disk gets about as many as it had.
+     * Selects the healthiest directory, as the controller assumes, then one with spare space, as a drain or rebalance
+     * assumes, and then the one with the fewest logs, so a replaced disk gets about as many as it had.
      */
     private Optional<DataDirectory> chooseDirectory() {
         return directories.stream()

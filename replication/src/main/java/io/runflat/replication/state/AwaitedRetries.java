@@ -12,9 +12,9 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition's {@link AwaitedRetry} entries. The leader's streams copy them to the followers ahead of their batches, so
- * every later leader has them. Each entry matches one retry. So if two producers send identical batches, as many are stored as
- * are acknowledged.
+ * One partition's {@link AwaitedRetry} entries. The leader's streams copy them to the followers ahead of their batches,
+ * so every later leader has them. Each entry matches one retry. So if two producers send identical batches, as many are
+ * stored as are acknowledged.
  */
 public final class AwaitedRetries {
     /** Five times the Java producer's default delivery timeout. */
@@ -68,8 +68,8 @@ public final class AwaitedRetries {
     }
 
     /**
-     * Returns an entry with the content of the batch at {@code index}, after {@code skippedCount} such entries. The checksum only
-     * saves computing the digest.
+     * Returns an entry with the content of the batch at {@code index}, after {@code skippedCount} such entries. The
+     * checksum only saves computing the digest.
      */
     public @Nullable AwaitedRetry findOriginal(int clientChecksum, ByteBuf source, int index, int skippedCount) {
         int matchCount = 0;

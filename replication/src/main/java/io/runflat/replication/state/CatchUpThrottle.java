@@ -5,7 +5,9 @@ import io.runflat.common.TokenBucket;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
 
-/** An operator's rate for one direction of a broker's throttled catch-up and backfill. All shards share it. Thread-safe. */
+/**
+ * An operator's rate for one direction of a broker's throttled catch-up and backfill. All shards share it. Thread-safe.
+ */
 public final class CatchUpThrottle {
     private static final double BURST_SECONDS = 0.1;
 

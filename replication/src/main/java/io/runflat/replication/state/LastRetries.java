@@ -13,9 +13,9 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition's {@link LastRetry} per producer. The Java producer sends new batches behind its last retry. They evict it from
- * the last five, and it may be retried again, also on a later leader. So the leader's streams copy each entry to the followers
- * ahead of those batches. Times are the shard's.
+ * One partition's {@link LastRetry} per producer. The Java producer sends new batches behind its last retry. They evict
+ * it from the last five, and it may be retried again, also on a later leader. So the leader's streams copy each entry
+ * to the followers ahead of those batches. Times are the shard's.
  */
 public final class LastRetries {
     private static final int MAX_COUNT = 1_024;
@@ -25,7 +25,10 @@ public final class LastRetries {
 
     private static final int MAX_EPOCH_COUNT = 8;
 
-    /** The leaders of {@code leaderEpochs} had the original, and so has every log that passes its offset in one of these epochs. */
+    /**
+     * The leaders of {@code leaderEpochs} had the original, and so has every log that passes its offset in one of these
+     * epochs.
+     */
     private record Entry(LastRetry retry, NavigableSet<Integer> leaderEpochs, long version, long timeMs) {
         void addEpoch(int leaderEpoch) {
             leaderEpochs.add(leaderEpoch);
@@ -68,8 +71,8 @@ public final class LastRetries {
     }
 
     /**
-     * Keeps the entries whose batches the log has received and not truncated. {@code findEpochEnd} is its {@link
-     * io.runflat.storage.EpochHistory#findEpochEnd}.
+     * Keeps the entries whose batches the log has received and not truncated. {@code findEpochEnd} is its
+     * {@link io.runflat.storage.EpochHistory#findEpochEnd}.
      */
     public void startLeaderEpoch(int newLeaderEpoch, IntFunction<@Nullable LogPosition> findEpochEnd) {
         entriesByProducerId.values().removeIf(entry -> !entry.isInLog(findEpochEnd));

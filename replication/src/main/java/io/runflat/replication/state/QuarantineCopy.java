@@ -13,8 +13,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Copies the end of a log into its directory's quarantine, before that end is discarded. A forced election may have left
- * the last copy of acknowledged records there. Owned by the shard's event loop.
+ * Copies the end of a log into its directory's quarantine, before that end is discarded. A forced election may have
+ * left the last copy of acknowledged records there. Owned by the shard's event loop.
  */
 public final class QuarantineCopy {
     private static final int MAX_READ_BYTES = 1 << 20;
@@ -30,7 +30,9 @@ public final class QuarantineCopy {
     private long nextOffset;
     private long filePosition;
 
-    /** {@code callback} receives whether all readable batches from {@code startOffset} on are durable in the quarantine. */
+    /**
+     * {@code callback} receives whether all readable batches from {@code startOffset} on are durable in the quarantine.
+     */
     public QuarantineCopy(
             EventLoop loop,
             DataDirectory directory,

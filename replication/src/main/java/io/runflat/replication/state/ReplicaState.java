@@ -16,7 +16,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 
-/** The part of a replica that outlives its roles: log, metadata and listeners. The log's committed offset is the high watermark. */
+/**
+ * The part of a replica that outlives its roles: log, metadata and listeners. The log's committed offset is the high
+ * watermark.
+ */
 public final class ReplicaState {
     private final ShardContext shard;
     private final DataDirectory directory;
@@ -140,8 +143,8 @@ public final class ReplicaState {
     }
 
     /**
-     * Returns the offset up to which the leader's log start applies to this log, since a forced election reuses offsets. Empty
-     * if the log has missed one and no leader has compared it since.
+     * Returns the offset up to which the leader's log start applies to this log, since a forced election reuses
+     * offsets. Empty if the log has missed one and no leader has compared it since.
      */
     public OptionalLong findCommonPrefixEnd() {
         if (!hasMissedForcedElection()) {
@@ -153,8 +156,9 @@ public final class ReplicaState {
     }
 
     /**
-     * Returns whether the log has no absent or stale range, and would have no absent one after a crash. A lost range counts
-     * as absent until the metadata shows the damage, so that no image shows the replica as complete and undamaged.
+     * Returns whether the log has no absent or stale range, and would have no absent one after a crash. A lost range
+     * counts as absent until the metadata shows the damage, so that no image shows the replica as complete and
+     * undamaged.
      */
     public boolean isComplete() {
         return log.getRanges().isComplete()
@@ -171,7 +175,10 @@ public final class ReplicaState {
         return broker == null || !broker.hasDamagedReplica(getId());
     }
 
-    /** Returns whether the metadata counts this log as a copy. An old disk and a replica that was added again are not admitted. */
+    /**
+     * Returns whether the metadata counts this log as a copy. An old disk and a replica that was added again are not
+     * admitted.
+     */
     public boolean isAdmitted() {
         return info.replicas().contains(shard.getBrokerId())
                 && info.getDirectoryId(shard.getBrokerId()).equals(directory.getId());

@@ -62,7 +62,10 @@ public final class Ticker {
         return timeMs;
     }
 
-    /** Returns whether a pause of the loop above {@link ClientActivity#MAX_READ_DELAY_MS} ended at or after the monotonic {@code sinceMs}. */
+    /**
+     * Returns whether a pause of the loop above {@link ClientActivity#MAX_READ_DELAY_MS} ended at or after the
+     * monotonic {@code sinceMs}.
+     */
     public boolean hasPausedSince(long sinceMs) {
         recordPause(loop.getClock().getMonotonicMs());
         return lastPauseEndMs >= sinceMs;

@@ -1,7 +1,7 @@
 package io.runflat.replication.state;
 
 import io.runflat.replication.ClientActivity;
-import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.RejectionHistory;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -10,7 +10,7 @@ public final class UnsequencedProducers {
     private static final int MIN_CLEANUP_COUNT = 16;
 
     /** Two batches within this time can both be in flight during a handover and its notification to the client. */
-    private static final long PIPELINING_INTERVAL_MS = 2 * RefusalHistory.TRANSIT_TIME_MS;
+    private static final long PIPELINING_INTERVAL_MS = 2 * RejectionHistory.TRANSIT_TIME_MS;
 
     /** How long a connection is expected to continue pipelining. */
     private static final long PIPELINING_RETENTION_MS = 1_000;
@@ -31,7 +31,10 @@ public final class UnsequencedProducers {
 
     UnsequencedProducers() {}
 
-    /** Called when a batch arrives, and on each tick while it is held. Forwarding keeps the order of a forwardable batch. */
+    /**
+     * Called when a batch arrives, and on each tick while it is held. Forwarding keeps the order of a forwardable
+     * batch.
+     */
     public void recordBatch(
             ClientActivity client, int checksum, boolean isForwardable, long arrivalTimeMs, long nowMs) {
         if (producers.size() >= cleanupCount) {
@@ -62,7 +65,7 @@ public final class UnsequencedProducers {
         return producers.keySet().stream().anyMatch(client -> !client.isClosed());
     }
 
-    /** Returns whether a handover would probably refuse several batches of one connection without forwarding them. */
+    /** Returns whether a handover would probably reject several batches of one connection without forwarding them. */
     public boolean hasPipeliningConnection(long nowMs) {
         return nowMs - lastPipeliningTimeMs < PIPELINING_RETENTION_MS;
     }

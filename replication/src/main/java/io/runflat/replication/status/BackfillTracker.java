@@ -34,7 +34,9 @@ public final class BackfillTracker {
         this.remainingBytesByShard = new ArrayList<>(Collections.nCopies(shardCount, Map.of()));
     }
 
-    /** {@code remainingBytes} has an entry for each replica of the shard that backfills, and must not change afterwards. */
+    /**
+     * {@code remainingBytes} has an entry for each replica of the shard that backfills, and must not change afterwards.
+     */
     public synchronized void recordSample(int shardIndex, Map<PartitionId, Long> remainingBytes) {
         remainingBytesByShard
                 .set(shardIndex, remainingBytes)

@@ -43,7 +43,7 @@ class KeyMapTest {
     }
 
     @Test
-    void refusesOnlyNewKeysAtItsLimit() {
+    void rejectsOnlyNewKeysAtItsLimit() {
         int keyCount = 0;
         while (putOffset(encodeKey(keyCount, 16), keyCount)) {
             keyCount++;

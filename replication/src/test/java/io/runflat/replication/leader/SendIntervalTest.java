@@ -15,8 +15,8 @@ class SendIntervalTest {
             a slow network,                      40000, 100, true,  5000
             """)
     void growsWithTheDelayAndWithConcurrentStreams(
-            String name, long delayMicros, int streamCount, boolean isUnanswered, long expectedMicros) {
-        assertThat(SendInterval.computeNanos(delayMicros * 1000, streamCount, isUnanswered))
+            String name, long delayMicros, int streamCount, boolean isAwaitingResponse, long expectedMicros) {
+        assertThat(SendInterval.computeNanos(delayMicros * 1000, streamCount, isAwaitingResponse))
                 .isEqualTo(expectedMicros * 1000);
     }
 }

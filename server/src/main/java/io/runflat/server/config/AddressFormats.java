@@ -39,7 +39,10 @@ public final class AddressFormats {
 
     private AddressFormats() {}
 
-    /** @throws IllegalArgumentException with the cause unless {@code text} is a value of {@code controller.quorum.voters} */
+    /**
+     * @throws IllegalArgumentException with the cause unless {@code text} is a value of
+     *     {@code controller.quorum.voters}
+     */
     public static SortedMap<Integer, Endpoint> parseVoters(String text) {
         SortedMap<Integer, Endpoint> voters = new TreeMap<>();
         VOTERS.parser().apply(text).forEach(voter -> voters.put(voter.getKey(), voter.getValue()));

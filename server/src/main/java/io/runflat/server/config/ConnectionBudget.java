@@ -1,6 +1,8 @@
 package io.runflat.server.config;
 
-/** Divides the limit of open files, so that connections leave descriptors to the data directories and to other nodes. */
+/**
+ * Divides the limit of open files, so that connections leave descriptors to the data directories and to other nodes.
+ */
 record ConnectionBudget(Machine machine) {
     /** For the jars, the event loops, the data directories, the metrics listener and the connections between nodes. */
     private static final long MIN_RESERVED_COUNT = 384;

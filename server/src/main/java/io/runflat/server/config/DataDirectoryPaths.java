@@ -11,13 +11,15 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Checks the entries of {@code log.dirs} against the file system, without changing it. A starting node does not use this
- * class, because one hung or broken mount must not stop its other directories.
+ * Checks the entries of {@code log.dirs} against the file system, without changing it. A starting node does not use
+ * this class, because one hung or broken mount must not stop its other directories.
  */
 public final class DataDirectoryPaths {
     private DataDirectoryPaths() {}
 
-    /** @throws ConfigException if one of the absolute {@code paths} cannot be a directory, or two overlap through a link */
+    /**
+     * @throws ConfigException if one of the absolute {@code paths} cannot be a directory, or two overlap through a link
+     */
     public static void checkPaths(List<Path> paths) {
         List<String> problems = new ArrayList<>();
         Map<Path, Path> realPaths = new LinkedHashMap<>();

@@ -2,7 +2,9 @@ package io.runflat.server.config;
 
 import java.util.regex.Pattern;
 
-/** Recognizes the parts of secrets that a missing or stray line break moves elsewhere, so that no message prints them. */
+/**
+ * Recognizes the parts of secrets that a missing or stray line break moves elsewhere, so that no message prints them.
+ */
 final class MisplacedSecrets {
     /** No setting's name has a word of this length. */
     private static final Pattern PEM_LINE = Pattern.compile("[A-Za-z0-9+/]{24}|-----");

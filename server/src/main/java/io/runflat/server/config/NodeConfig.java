@@ -2,10 +2,10 @@ package io.runflat.server.config;
 
 import io.runflat.common.Endpoint;
 import io.runflat.controller.ControllerConfig;
-import io.runflat.controller.client.BrokerIdentity;
 import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.kafka.config.KafkaServerConfig;
+import io.runflat.lifecycle.BrokerIdentity;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicSetting;
 import io.runflat.replication.shard.ReplicaManager;

@@ -4,7 +4,7 @@ import static io.runflat.kafka.security.ClientSecurity.ANONYMOUS;
 
 import io.netty.handler.ssl.ClientAuth;
 import io.runflat.common.Endpoint;
-import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.control.protocol.ControllerServices;
 import io.runflat.kafka.security.PrincipalMapper;
 import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.transport.tls.InternalSecurity;
@@ -231,7 +231,7 @@ public final class NodeSecurity {
         }
     }
 
-    /** All nodes of a role normally share {@code super.users}, so peers would refuse a node that its own list lacks. */
+    /** All nodes of a role normally share {@code super.users}, so peers would reject a node that its own list lacks. */
     private void checkOwnPrincipal() {
         String name = listeners.internalName();
         String subject = Objects.requireNonNull(tlsContexts.get(name))

@@ -58,7 +58,7 @@ record Setting<T>(
         return cause.endsWith(expectation) ? cause : cause + "; " + expectation;
     }
 
-    /** Refuses quotes, comments and invisible characters, which would silently become part of a path or an ID. */
+    /** Rejects quotes, comments and invisible characters, which would silently become part of a path or an ID. */
     private static void checkSyntax(String text) {
         if (text.isEmpty()) {
             throw new IllegalArgumentException("the value is empty");

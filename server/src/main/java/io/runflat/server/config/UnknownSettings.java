@@ -20,7 +20,7 @@ final class UnknownSettings {
     private static final int MAX_KEY_LENGTH = 100;
 
     /** Kafka settings that cannot be ignored, because their user relies on a protection or a location. */
-    private static final Map<String, String> REFUSAL_REASONS = Map.of(
+    private static final Map<String, String> REJECTION_REASONS = Map.of(
             "principal.builder.class", "there are no principal plugins; use ssl.principal.mapping.rules",
             "alter.config.policy.class.name", "there are no policy plugins",
             "create.topic.policy.class.name", "there are no policy plugins",
@@ -39,7 +39,7 @@ final class UnknownSettings {
 
     /** Returns whether {@code key} is the name of a Kafka setting, which a message may therefore print. */
     static boolean isKafkaSetting(String key) {
-        return REFUSAL_REASONS.containsKey(key)
+        return REJECTION_REASONS.containsKey(key)
                 || REPLACEMENTS.containsKey(key)
                 || KAFKA_SETTINGS.stream()
                         .anyMatch(known -> known.endsWith(".") ? key.startsWith(known) : key.equals(known));
@@ -57,8 +57,8 @@ final class UnknownSettings {
     /** Warns about a Kafka setting that has no meaning here, and throws {@link ConfigException} for any other key. */
     static void checkKey(String key, Consumer<String> warningHandler) {
         String name = Setting.escapeInvisible(key.substring(0, Math.min(key.length(), MAX_KEY_LENGTH)));
-        if (REFUSAL_REASONS.containsKey(key)) {
-            throw new ConfigException("Unsupported setting " + name + ": " + REFUSAL_REASONS.get(key));
+        if (REJECTION_REASONS.containsKey(key)) {
+            throw new ConfigException("Unsupported setting " + name + ": " + REJECTION_REASONS.get(key));
         } else if (REPLACEMENTS.containsKey(key)) {
             warningHandler.accept(name + " is a Kafka setting that is ignored; Runflat reads " + REPLACEMENTS.get(key));
         } else if (isKafkaSetting(key)) {

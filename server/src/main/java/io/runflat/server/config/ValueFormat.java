@@ -50,7 +50,7 @@ record ValueFormat<T>(String description, Function<String, T> parser) {
         return new ValueFormat<>(range.description, range.parser.andThen(Math::toIntExact));
     }
 
-    /** Matches {@code toString} of the choices, ignoring case. {@code reason} explains a refusal and may be empty. */
+    /** Matches {@code toString} of the choices, ignoring case. {@code reason} explains a rejection and may be empty. */
     static <T> ValueFormat<T> createChoice(List<T> choices, String reason) {
         return new ValueFormat<>(
                 choices.stream().map(Object::toString).collect(Collectors.joining(" or ")),
@@ -60,7 +60,7 @@ record ValueFormat<T>(String description, Function<String, T> parser) {
                         .orElseThrow(() -> new IllegalArgumentException(reason)));
     }
 
-    /** Ignores whitespace around the items and a trailing comma, and refuses two items with the same key. */
+    /** Ignores whitespace around the items and a trailing comma, and rejects two items with the same key. */
     static <T> ValueFormat<List<T>> createList(
             String itemDescription, Function<String, T> itemParser, Function<T, ?> getKey) {
         return new ValueFormat<>("a comma-separated list of " + itemDescription, text -> {

@@ -1,10 +1,10 @@
 package io.runflat.server.fault;
 
 import io.runflat.common.EventLoop;
-import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.client.RequestOrigin;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.RequestOrigin;
+import io.runflat.lifecycle.ControllerChannel;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;

@@ -2,7 +2,7 @@ package io.runflat.server.fault;
 
 import io.runflat.common.EventLoop;
 import io.runflat.common.file.FileSystem;
-import io.runflat.controller.client.ControllerChannel;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.server.config.ConfigException;
 import io.runflat.server.config.PropertiesFile;
 import java.nio.file.NoSuchFileException;

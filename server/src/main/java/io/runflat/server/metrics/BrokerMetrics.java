@@ -2,12 +2,12 @@ package io.runflat.server.metrics;
 
 import io.runflat.common.ClusterClock;
 import io.runflat.common.DirectoryHealth;
-import io.runflat.controller.log.MetadataLog;
-import io.runflat.controller.protocol.HealthReport;
+import io.runflat.control.log.MetadataLog;
+import io.runflat.control.protocol.HealthReport;
 import io.runflat.kafka.KafkaServer;
-import io.runflat.kafka.network.ClientMemory;
-import io.runflat.kafka.network.MemoryBudget;
-import io.runflat.kafka.network.RequestMetrics;
+import io.runflat.kafka.connection.RequestMetrics;
+import io.runflat.kafka.memory.ClientMemory;
+import io.runflat.kafka.memory.ClientMemoryBudget;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
@@ -121,7 +121,7 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
         scrape.addValue(Metric.FETCHED_BYTES_TOTAL, requests.getFetchedBytes());
         scrape.addValue(Metric.CLIENT_CONNECTIONS, kafkaServer.getConnectionCount());
         for (ClientMemory.Pool pool : ClientMemory.Pool.values()) {
-            MemoryBudget budget = kafkaServer.getMemory().getBudget(pool);
+            ClientMemoryBudget budget = kafkaServer.getMemory().getBudget(pool);
             String name = pool.name().toLowerCase(Locale.ROOT);
             scrape.addValue(Metric.QUEUE_USED_BYTES, budget.getUsedBytes(), name);
             scrape.addValue(Metric.QUEUE_LIMIT_BYTES, budget.getLimitBytes(), name);

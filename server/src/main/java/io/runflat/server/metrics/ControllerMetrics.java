@@ -2,8 +2,8 @@ package io.runflat.server.metrics;
 
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
+import io.runflat.control.protocol.ControllerStatus;
 import io.runflat.controller.Controller;
-import io.runflat.controller.protocol.ControllerStatus;
 import io.runflat.metadata.AwaitedReplicas;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
@@ -118,7 +118,10 @@ record ControllerMetrics(Controller controller, EventLoop loop) implements Metri
         return broker.shuttingDown() ? BrokerState.SHUTTING_DOWN : BrokerState.SERVING;
     }
 
-    /** A replica that a reassignment is still adding does not make the partition under-replicated. An incomplete or substituted one does. */
+    /**
+     * A replica that a reassignment is still adding does not make the partition under-replicated. An incomplete or
+     * substituted one does.
+     */
     private static PartitionState getPartitionState(ClusterImage image, PartitionInfo partition, boolean isStalled) {
         if (partition.leader() == PartitionInfo.NO_BROKER) {
             return PartitionState.OFFLINE;

@@ -5,7 +5,9 @@ import io.runflat.server.config.Role;
 import java.util.List;
 import java.util.Map;
 
-/** Exports {@link CodeProbes}. Events that alerts use get a stable name and start at 0, so that the first one counts. */
+/**
+ * Exports {@link CodeProbes}. Events that alerts use get a stable name and start at 0, so that the first one counts.
+ */
 record EventCounters(Role role) implements MetricSource {
     record NamedEvent(String probeName, Metric metric, Object... labelValues) {}
 

@@ -2,9 +2,9 @@ package io.runflat.server.metrics;
 
 import io.runflat.common.Clock;
 import io.runflat.common.LatencyHistogram;
-import io.runflat.controller.log.LogSummary;
-import io.runflat.controller.log.MetadataLog;
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.LogSummary;
+import io.runflat.control.log.MetadataLog;
+import io.runflat.control.log.MetadataLog.Position;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;

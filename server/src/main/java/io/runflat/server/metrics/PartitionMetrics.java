@@ -66,7 +66,7 @@ record PartitionMetrics(Shards shards, GroupCoordinators groups, int maxSeriesCo
                         partition.getTopic().name(),
                         partition.getId().index(),
                         partition.getSizeBytes(),
-                        partition.isMarkerCommitted(),
+                        partition.isEpochMarkerCommitted(),
                         partition.getHighWatermark()))
                 .toList();
     }

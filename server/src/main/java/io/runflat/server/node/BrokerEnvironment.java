@@ -3,7 +3,7 @@ package io.runflat.server.node;
 import io.netty.buffer.ByteBufAllocator;
 import io.runflat.common.EventLoop;
 import io.runflat.common.file.FileSystem;
-import io.runflat.controller.client.ControllerChannel;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.storage.IoLoops;
 import io.runflat.storage.StorageConfig;

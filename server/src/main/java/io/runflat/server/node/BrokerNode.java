@@ -1,9 +1,9 @@
 package io.runflat.server.node;
 
 import io.runflat.common.Checks;
-import io.runflat.controller.client.BrokerLifecycle;
-import io.runflat.controller.client.ControllerChannel;
 import io.runflat.groups.GroupCoordinators;
+import io.runflat.lifecycle.BrokerLifecycle;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.replication.Shards;
 import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.replication.shard.ReplicaManager;

@@ -1,8 +1,8 @@
 package io.runflat.server.node;
 
 import io.runflat.common.Endpoint;
-import io.runflat.controller.client.BrokerIdentity;
 import io.runflat.groups.model.GroupConfig;
+import io.runflat.lifecycle.BrokerIdentity;
 import io.runflat.metadata.TopicDefaults;
 import java.util.SortedMap;
 

@@ -1,10 +1,10 @@
 package io.runflat.server.node;
 
 import io.runflat.common.EventLoop;
+import io.runflat.control.log.MetadataLog;
+import io.runflat.control.protocol.ControllerStatus;
 import io.runflat.controller.Controller;
 import io.runflat.controller.ControllerConfig;
-import io.runflat.controller.log.MetadataLog;
-import io.runflat.controller.protocol.ControllerStatus;
 import io.runflat.transport.Transport;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

@@ -12,8 +12,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Detects the progress of a directory's recovery: a completed read or write that it has not done before. A recovery that
- * waits for free space repeats the same ones. Thread-safe.
+ * Detects the progress of a directory's recovery: a completed read or write that it has not done before. A recovery
+ * that waits for free space repeats the same ones. Thread-safe.
  */
 final class ProgressFileSystem extends ForwardingFileSystem {
     private record Access(Path file, long position, int sizeBytes) {}

@@ -73,7 +73,7 @@ final class BrokerProcess extends NodeProcess {
                 node.getDirectories(),
                 List.of(new GroupApis(node.getGroupCoordinators(), node.getShards())),
                 new KafkaEnvironment(Runtime.getRuntime().maxMemory(), ThreadEventLoop::start, new SecureRandom()));
-        node.getLifecycle().getPeerMonitor().setSilentPeerListener(kafkaServer::promptMetadataRefresh);
+        node.getLifecycle().getPeerMonitor().setUnresponsivePeerListener(kafkaServer::triggerMetadataRefresh);
         Components started = new Components(node, kafkaServer);
         monitor.ifPresent(metrics -> {
             metrics.addAllocator("log", logAllocator);

@@ -2,7 +2,7 @@ package io.runflat.server.process;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.runflat.common.file.FileSystem;
-import io.runflat.controller.client.ControllerChannel;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.server.config.NodeConfig;
 import io.runflat.server.fault.FaultInjector;
 import io.runflat.server.metrics.NodeMonitor;
@@ -21,7 +21,10 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node, which is the only one of its JVM except in a training run. Its threads are daemons and end with the process, which is safe at any moment. */
+/**
+ * A node, which is the only one of its JVM except in a training run. Its threads are daemons and end with the process,
+ * which is safe at any moment.
+ */
 public abstract sealed class NodeProcess permits BrokerProcess, ControllerProcess {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 

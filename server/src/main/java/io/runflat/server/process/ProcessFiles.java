@@ -74,9 +74,10 @@ final class ProcessFiles {
     }
 
     /**
-     * Saves an event loop the time to parse and verify classes at its first failure or its first client. Reflection links a
-     * class without initializing it. Classes of the data path are also initialized: the JIT compiler replaces a branch that uses an
-     * uninitialized class with a deoptimization, which the first fault would trigger in the hot path.
+     * Saves an event loop the time to parse and verify classes at its first failure or its first client. Reflection
+     * links a class without initializing it. Classes of the data path are also initialized: the JIT compiler replaces a
+     * branch that uses an uninitialized class with a deoptimization, which the first fault would trigger in the hot
+     * path.
      */
     private static void preloadClasses() throws IOException, URISyntaxException, ClassNotFoundException {
         ClassLoader loader = ProcessFiles.class.getClassLoader();

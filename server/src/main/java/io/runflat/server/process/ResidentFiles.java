@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the program's files in the page cache. The JVM reads jars, its module image and its own code on first use, on
- * whichever thread needs them, and the first use of a failure path may coincide with a stall of the disk that holds them.
- * Used by one thread, which may block.
+ * whichever thread needs them, and the first use of a failure path may coincide with a stall of the disk that holds
+ * them. Used by one thread, which may block.
  */
 final class ResidentFiles {
     private static final Logger LOG = LoggerFactory.getLogger(ResidentFiles.class);

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Applies changed addresses of {@code controller.quorum.voters} to a running controller. Has its own thread, which may wait for a disk. */
+/**
+ * Applies changed addresses of {@code controller.quorum.voters} to a running controller. Has its own thread, which may
+ * wait for a disk.
+ */
 final class VoterReloader {
     private static final Logger LOG = LoggerFactory.getLogger(VoterReloader.class);
     private static final long INTERVAL_MS = 1_000;

@@ -144,7 +144,7 @@ class NodeConfigTest {
             retention.ms=2 | did you mean log.retention.ms?
             something=2 | Unknown setting "something"; docs/configuration.md
             """)
-    void refusesWithTheCause(String overrides, String expectedMessage) {
+    void rejectsWithTheCause(String overrides, String expectedMessage) {
         assertThatThrownBy(() -> parseConfig(overrides))
                 .isInstanceOf(ConfigException.class)
                 .hasMessageContaining(expectedMessage);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
-import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.control.protocol.ControllerServices;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,7 +46,7 @@ class NodeSecurityTest {
             ssl.keystore.location=-----BEGIN PRIVATE KEY-----s3cret | Invalid ssl.keystore.location
             max.connections.per.ip.overrides=host:1 | IP_ADDRESS:COUNT
             """)
-    void refusesUnsafeSettingsWithoutPrintingSecrets(String overrides, String expectedMessage) {
+    void rejectsUnsafeSettingsWithoutPrintingSecrets(String overrides, String expectedMessage) {
         assertThatThrownBy(() -> parseConfig(TLS + overrides))
                 .isInstanceOf(ConfigException.class)
                 .hasMessageContaining(expectedMessage)

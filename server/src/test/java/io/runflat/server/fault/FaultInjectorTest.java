@@ -8,10 +8,10 @@ import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
 import io.runflat.common.file.FileSystem.OpenMode;
-import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerRequest;
-import io.runflat.controller.protocol.DescribeQuorumRequest;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.DescribeQuorumRequest;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.storage.file.LocalFileSystem;
 import io.runflat.testkit.SimulationScheduler;
 import java.io.IOException;
@@ -71,7 +71,7 @@ class FaultInjectorTest {
     }
 
     @Test
-    void fullDiskRefusesOnlyGrowth() throws IOException {
+    void fullDiskRejectsOnlyGrowth() throws IOException {
         writeFaults("disk=full");
         file.write(ByteBuffer.allocate(100), 0);
         assertThatThrownBy(() -> file.write(ByteBuffer.allocate(100), 1)).isInstanceOf(DiskFullException.class);

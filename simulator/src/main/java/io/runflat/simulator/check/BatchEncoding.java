@@ -21,8 +21,8 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 
 /**
- * Record batches whose first record carries a batch ID. The ID follows a signature, so that it can be found on a
- * disk without knowledge of the file formats, and it occurs twice, so that one copy lies within a single block.
+ * Record batches whose first record carries a batch ID. The ID follows a signature, so that it can be found on a disk
+ * without knowledge of the file formats, and it occurs twice, so that one copy lies within a single block.
  */
 final class BatchEncoding {
     private static final byte SIGNATURE_BYTE = (byte) 0xA5;

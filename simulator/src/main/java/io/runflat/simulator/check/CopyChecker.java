@@ -1,6 +1,6 @@
 package io.runflat.simulator.check;
 
-import static io.runflat.simulator.check.Violations.checkPromise;
+import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
@@ -76,8 +76,8 @@ final class CopyChecker {
     }
 
     /**
-     * Any other replica counts as a copy: its disks cannot be inspected, or it has lost data and is not repaired yet. It
-     * is repaired once the metadata calls it a complete ISR member.
+     * Any other replica counts as a copy: its disks cannot be inspected, or it has lost data and is not repaired yet.
+     * It is repaired once the metadata calls it a complete ISR member.
      */
     private static boolean isAccountable(SimulatedBroker broker, ClusterImage image, PartitionInfo info) {
         for (SimulatedDisk disk : broker.getDisks()) {

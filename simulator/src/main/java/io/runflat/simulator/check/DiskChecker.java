@@ -1,6 +1,6 @@
 package io.runflat.simulator.check;
 
-import static io.runflat.simulator.check.Violations.checkPromise;
+import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;

@@ -1,6 +1,6 @@
 package io.runflat.simulator.check;
 
-import static io.runflat.simulator.check.Violations.checkPromise;
+import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -105,7 +105,7 @@ public final class HistoryChecker {
             case NONE -> recordAcknowledgment(batch, baseOffset);
             case DUPLICATE_SEQUENCE_NUMBER -> recordAcknowledgmentWithoutOffset(batch, error.name());
             case NOT_ENOUGH_REPLICAS, KAFKA_STORAGE_ERROR -> {
-                batch.refusalCount++;
+                batch.rejectionCount++;
                 checkCommitCount(batch);
             }
             default -> {}
@@ -188,7 +188,9 @@ public final class HistoryChecker {
         return nextOffset[0];
     }
 
-    /** Like {@link #readAndCheck}, but retries once when the replica signals, before the cache evicts what it loaded. */
+    /**
+     * Like {@link #readAndCheck}, but retries once when the replica signals, before the cache evicts what it loaded.
+     */
     public void readWhenReady(
             SimulatedBroker broker, Partition partition, long offset, int maxBytes, LongConsumer callback) {
         LongSupplier read = () -> partition.isClosed()
@@ -320,10 +322,10 @@ public final class HistoryChecker {
 
     private static void checkCommitCount(ProducedBatch batch) {
         checkPromise(
-                batch.commits.size() <= batch.attemptCount - batch.refusalCount,
+                batch.commits.size() <= batch.attemptCount - batch.rejectionCount,
                 "P5: %s was refused as not appended in %d of %d attempts, but has the commits %s",
                 batch,
-                batch.refusalCount,
+                batch.rejectionCount,
                 batch.attemptCount,
                 batch.commits);
     }

@@ -1,6 +1,6 @@
 package io.runflat.simulator.check;
 
-import static io.runflat.simulator.check.Violations.checkPromise;
+import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
@@ -42,8 +42,9 @@ public final class KeyValueChecker {
     private long knownStartOffset;
 
     /**
-     * Returns an upper bound of the largest size that the offsets from {@code startOffset} have had when fully compacted, at
-     * any log end up to {@code endOffset}. Returns {@link Long#MAX_VALUE} if one of the records is unknown.
+     * Returns an upper bound of the largest size that the offsets from {@code startOffset} have had when fully
+     * compacted, at any log end up to {@code endOffset}. Returns {@link Long#MAX_VALUE} if one of the records is
+     * unknown.
      */
     long measureMaxCompactedBytes(long startOffset, long endOffset) {
         Map<String, Integer> sizesByKey = new HashMap<>();

@@ -1,6 +1,6 @@
 package io.runflat.simulator.check;
 
-import static io.runflat.simulator.check.Violations.checkPromise;
+import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.Partition;
@@ -12,7 +12,10 @@ import io.runflat.simulator.cluster.SimulatedCluster;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Checks that a leader appends only with {@code min.insync.replicas} in its ISR, and commits only with that many copies. */
+/**
+ * Checks that a leader appends only with {@code min.insync.replicas} in its ISR, and commits only with that many
+ * copies.
+ */
 public final class MinInsyncChecker {
     private static final long SAMPLE_INTERVAL_MS = 25;
 

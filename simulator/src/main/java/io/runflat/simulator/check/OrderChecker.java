@@ -1,6 +1,6 @@
 package io.runflat.simulator.check;
 
-import static io.runflat.simulator.check.Violations.checkPromise;
+import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.common.PartitionId;
 import java.util.HashMap;
@@ -18,8 +18,9 @@ final class OrderChecker {
     private OrderChecker() {}
 
     /**
-     * Idempotent producers always keep their order. Others keep it among the batches that they sent once and on the same
-     * connection, and, if {@code retriesKeepOrder}, among all except those of {@link ProducedBatch#permitOvertaking}.
+     * Idempotent producers always keep their order. Others keep it among the batches that they sent once and on the
+     * same connection, and, if {@code retriesKeepOrder}, among all except those of
+     * {@link ProducedBatch#permitOvertaking}.
      */
     static void checkOrder(List<ProducedBatch> batches, boolean retriesKeepOrder) {
         Map<Scope, Position> previousPositions = new HashMap<>();

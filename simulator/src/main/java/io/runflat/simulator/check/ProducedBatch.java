@@ -32,7 +32,7 @@ public final class ProducedBatch {
     boolean mayBeOvertaken;
 
     /** The attempts whose error says that they were not appended. */
-    int refusalCount;
+    int rejectionCount;
 
     ProducedBatch(int id, BatchStream stream, Content content, long creationTimeMs) {
         this.id = id;
@@ -55,7 +55,10 @@ public final class ProducedBatch {
         attemptCount++;
     }
 
-    /** The retry is outside the promise of handovers: the connection was closing, the topic was new, or the client had changed the leader. */
+    /**
+     * The retry is outside the promise of handovers: the connection was closing, the topic was new, or the client had
+     * changed the leader.
+     */
     public void permitOvertaking() {
         mayBeOvertaken = true;
     }

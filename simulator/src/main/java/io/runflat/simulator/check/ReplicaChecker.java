@@ -1,6 +1,6 @@
 package io.runflat.simulator.check;
 
-import static io.runflat.simulator.check.Violations.checkPromise;
+import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
@@ -58,8 +58,8 @@ public final class ReplicaChecker {
     }
 
     /**
-     * A recovery election may ignore k - 1 of the n admitted slots, so in at most n - k of them may all admitted members
-     * be intact and behind.
+     * A recovery election may ignore k - 1 of the n admitted slots, so in at most n - k of them may all admitted
+     * members be intact and behind.
      */
     private void checkIntactReplicas(ClusterImage image, PartitionId partitionId, PartitionInfo info) {
         Map<Integer, Boolean> isBehindBySlot = new HashMap<>();
@@ -102,7 +102,10 @@ public final class ReplicaChecker {
         return false;
     }
 
-    /** A regular election may pick any ISR member, so each one that has not restarted must have reached the committed offset. */
+    /**
+     * A regular election may pick any ISR member, so each one that has not restarted must have reached the committed
+     * offset.
+     */
     private void checkInSyncReplicas(ClusterImage image, PartitionId partitionId, PartitionInfo info) {
         long committedOffset = history.getLog(partitionId).getEndOffset();
         for (int brokerId : info.isr()) {
@@ -191,7 +194,7 @@ public final class ReplicaChecker {
         }
 
         private void checkOffsets() {
-            if (partition.isMarkerCommitted()) {
+            if (partition.isEpochMarkerCommitted()) {
                 int leaderEpoch = partition.getInfo().leaderEpoch();
                 long committedOffset = log.getEndOffsetBeforeEpoch(leaderEpoch);
                 checkPromise(

@@ -109,7 +109,10 @@ public final class RetentionChecker {
         });
     }
 
-    /** A replica only estimates the size of a partly replaced segment, so this prefers the size of the committed batches. */
+    /**
+     * A replica only estimates the size of a partly replaced segment, so this prefers the size of the committed
+     * batches.
+     */
     private long measureRange(PartitionLog log, HeldRange held) {
         long sizeBytes = history.getLog(log.getPartitionId())
                 .measureBytes(held.range().startOffset(), held.range().endOffset());

@@ -7,7 +7,9 @@ import io.runflat.storage.DataDirectory;
 import io.runflat.storage.LogStore;
 import java.util.IdentityHashMap;
 
-/** Tells when a broker has verified all its segments since the creation of this checker, without reading any of them. */
+/**
+ * Tells when a broker has verified all its segments since the creation of this checker, without reading any of them.
+ */
 public final class ScrubChecker {
     private final SimulatedBroker broker;
     /** A restart creates new stores, which start over. */

@@ -67,8 +67,8 @@ public final class KafkaClient {
     }
 
     /**
-     * Returns whether the broker has answered ApiVersions on the open connection, and opens one if there is none. The stock
-     * producers take no batch from their queues before that.
+     * Returns whether the broker has answered ApiVersions on the open connection, and opens one if there is none. The
+     * stock producers take no batch from their queues before that.
      */
     public boolean requireReadyConnection(int brokerId) {
         return connections.computeIfAbsent(brokerId, this::openConnection).isReady();

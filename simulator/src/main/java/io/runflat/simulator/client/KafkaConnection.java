@@ -1,6 +1,6 @@
 package io.runflat.simulator.client;
 
-import static io.runflat.simulator.check.Violations.checkPromise;
+import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -38,7 +38,7 @@ final class KafkaConnection implements ConnectionListener {
     private boolean ready;
     private boolean closed;
 
-    /** {@code closeListener} runs before the callbacks of the unanswered requests. */
+    /** {@code closeListener} runs before the callbacks of the pending requests. */
     KafkaConnection(SimulatedCluster cluster, int brokerId, Consumer<KafkaConnection> closeListener) {
         this.scheduler = cluster.getScheduler();
         this.id = cluster.allocateConnectionId();

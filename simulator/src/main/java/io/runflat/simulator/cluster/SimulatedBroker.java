@@ -3,10 +3,10 @@ package io.runflat.simulator.cluster;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.client.BrokerIdentity;
-import io.runflat.controller.client.ControllerChannel;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.kafka.record.BatchFilter;
+import io.runflat.lifecycle.BrokerIdentity;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;
@@ -34,7 +34,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A machine with disks that runs the production {@link BrokerNode} and its Kafka front end. Each start draws a new shard count. */
+/**
+ * A machine with disks that runs the production {@link BrokerNode} and its Kafka front end. Each start draws a new
+ * shard count.
+ */
 public final class SimulatedBroker extends SimulatedMachine {
     /** Holds about ten keys, so that passes fill it. */
     private static final int KEY_MAP_BYTES = 512;

@@ -2,9 +2,9 @@ package io.runflat.simulator.cluster;
 
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
-import io.runflat.controller.log.CommittedMetadata;
-import io.runflat.controller.log.MetadataLog;
-import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.control.log.CommittedMetadata;
+import io.runflat.control.log.MetadataLog;
+import io.runflat.control.protocol.ControllerRequest;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.server.node.BrokerNode;
 import io.runflat.testkit.SimulatedProcess;

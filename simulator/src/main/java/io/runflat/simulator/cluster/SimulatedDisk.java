@@ -66,8 +66,8 @@ public final class SimulatedDisk {
     }
 
     /**
-     * A block that fails two consecutive reads counts as corrupt if the next read, of another file, succeeds. It stays so
-     * until it is read again, also after a restart.
+     * A block that fails two consecutive reads counts as corrupt if the next read, of another file, succeeds. It stays
+     * so until it is read again, also after a restart.
      */
     public void recordRead(String filePath, boolean hasFailed) {
         if (!hasFailed && failedReadCount >= 2 && !filePath.equals(lastFailedReadPath)) {

@@ -47,7 +47,7 @@ final class SimulatedListener {
                         HEAP_BYTES,
                         _ -> workerLoop,
                         broker.cluster.getScheduler().createRandom()));
-        node.getLifecycle().getPeerMonitor().setSilentPeerListener(server::promptMetadataRefresh);
+        node.getLifecycle().getPeerMonitor().setUnresponsivePeerListener(server::triggerMetadataRefresh);
         for (int index = 0; index < broker.cluster.getConfig().maxShardCount(); index++) {
             Shard shard = shards.get(index % shards.size());
             transport.registerService(

@@ -2,8 +2,8 @@ package io.runflat.simulator.cluster;
 
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
-import io.runflat.controller.log.MetadataLog;
-import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.control.log.MetadataLog;
+import io.runflat.control.log.MetadataLog.Position;
 import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.SimulationScheduler;
 import io.runflat.testkit.network.SimulatedNetwork;

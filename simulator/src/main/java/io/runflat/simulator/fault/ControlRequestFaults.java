@@ -1,15 +1,15 @@
 package io.runflat.simulator.fault;
 
-import static io.runflat.simulator.check.Violations.checkPromise;
+import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
-import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.protocol.AlterPartitionsRequest;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerRequest;
-import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.ReportPositionsRequest;
+import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.simulator.cluster.Randomness;
@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Delays, duplicates and replays ISR proposals and recovery answers. A late copy travels through any broker, so it
- * outlives its sender. Each proposal that is outdated when it is sent must be refused.
+ * outlives its sender. Each proposal that is outdated when it is sent must be rejected.
  */
 final class ControlRequestFaults {
     private static final Logger LOG = LoggerFactory.getLogger(ControlRequestFaults.class);

@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Faults that destroy synced data. The promises cover one lost copy, so they hit one broker until the cluster is fully
- * replicated again. Bit rot in a segment or index also needs a complete scrub and repair. In other files it stays latent until a restart or a flush, so after it the target never changes.
+ * replicated again. Bit rot in a segment or index also needs a complete scrub and repair. In other files it stays
+ * latent until a restart or a flush, so after it the target never changes.
  */
 final class DataLossFaults {
     private static final Logger LOG = LoggerFactory.getLogger(DataLossFaults.class);

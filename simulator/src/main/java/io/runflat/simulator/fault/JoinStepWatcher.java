@@ -9,8 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Detects each step of a tail join, a swap and a release: a skip, its sync, a backfilled range, and every metadata change
- * of a partition that has a substitute or an incomplete replica. A fault at a random time would rarely follow one closely.
+ * Detects each step of a tail join, a swap and a release: a skip, its sync, a backfilled range, and every metadata
+ * change of a partition that has a substitute or an incomplete replica. A fault at a random time would rarely follow
+ * one closely.
  */
 final class JoinStepWatcher {
     private static final long POLL_INTERVAL_MS = 2;

@@ -2,16 +2,16 @@ package io.runflat.simulator.fault;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.placement.ReassignmentPlanner;
-import io.runflat.controller.protocol.AlterReassignmentsRequest;
-import io.runflat.controller.protocol.ControllerRequest;
-import io.runflat.controller.protocol.ElectLeadersRequest;
-import io.runflat.controller.protocol.UnregisterBrokerRequest;
+import io.runflat.control.protocol.AlterReassignmentsRequest;
+import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.ElectLeadersRequest;
+import io.runflat.control.protocol.UnregisterBrokerRequest;
 import io.runflat.metadata.AwaitedReplicas;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.placement.ReassignmentPlanner;
 import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
@@ -24,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Removes one broker or disk for the rest of the run. Like an operator, it acts only where the cluster reports a wait for that
- * broker: it forces such elections, and unregisters the broker if a topic name is reserved for it.
+ * Removes one broker or disk for the rest of the run. Like an operator, it acts only where the cluster reports a wait
+ * for that broker: it forces such elections, and unregisters the broker if a topic name is reserved for it.
  */
 final class PermanentLoss {
     private static final Logger LOG = LoggerFactory.getLogger(PermanentLoss.class);

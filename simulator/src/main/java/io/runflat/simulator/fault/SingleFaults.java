@@ -14,7 +14,9 @@ import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The faults of a scenario that has one at a time. Each waits until the cluster has recovered from the previous one. */
+/**
+ * The faults of a scenario that has one at a time. Each waits until the cluster has recovered from the previous one.
+ */
 final class SingleFaults {
     private static final Logger LOG = LoggerFactory.getLogger(SingleFaults.class);
     private static final int MAX_GAP_MS = 1_500;

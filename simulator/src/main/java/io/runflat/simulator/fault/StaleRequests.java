@@ -1,24 +1,24 @@
 package io.runflat.simulator.fault;
 
-import static io.runflat.simulator.check.Violations.checkPromise;
+import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
-import io.runflat.controller.protocol.AlterPartitionsRequest;
-import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
-import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerRequest;
-import io.runflat.controller.protocol.ReportPositionsRequest;
-import io.runflat.controller.protocol.ReportPositionsRequest.Answer;
+import io.runflat.control.protocol.AlterPartitionsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.ReportPositionsRequest;
+import io.runflat.control.protocol.ReportPositionsRequest.Reply;
 import io.runflat.simulator.cluster.SimulatedCluster;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Sends variants of the brokers' requests in which exactly one epoch or the topic ID is stale. A request that was merely
- * delayed is stale in several, so any one of the controller's checks would hide the absence of the others.
+ * Sends variants of the brokers' requests in which exactly one epoch or the topic ID is stale. A request that was
+ * merely delayed is stale in several, so any one of the controller's checks would hide the absence of the others.
  */
 final class StaleRequests {
     private static final long TIMEOUT_MS = 2_000;
@@ -47,7 +47,7 @@ final class StaleRequests {
         if (started && request instanceof AlterPartitionsRequest proposals) {
             sendStaleProposal(proposals, StaleField.values()[random.nextInt(StaleField.values().length)]);
         } else if (started && request instanceof ReportPositionsRequest report) {
-            sendStaleAnswers(report);
+            sendStaleReplies(report);
         }
     }
 
@@ -76,17 +76,17 @@ final class StaleRequests {
                         stale));
     }
 
-    /** The answers are from a time when the logs were empty. An election that used them would lose committed data. */
-    private void sendStaleAnswers(ReportPositionsRequest request) {
-        List<Answer> answers = request.answers().stream()
-                .map(answer -> new Answer(
-                        answer.partitionId(),
-                        answer.leaderEpoch() - 1,
-                        answer.directoryId(),
+    /** The responses are from a time when the logs were empty. An election that used them would lose committed data. */
+    private void sendStaleReplies(ReportPositionsRequest request) {
+        List<Reply> replies = request.replies().stream()
+                .map(reply -> new Reply(
+                        reply.partitionId(),
+                        reply.leaderEpoch() - 1,
+                        reply.directoryId(),
                         LogPosition.EMPTY,
-                        answer.logStartOffset()))
+                        reply.logStartOffset()))
                 .toList();
         cluster.sendThroughAnyBroker(
-                new ReportPositionsRequest(request.brokerId(), request.brokerEpoch(), answers), TIMEOUT_MS, _ -> {});
+                new ReportPositionsRequest(request.brokerId(), request.brokerEpoch(), replies), TIMEOUT_MS, _ -> {});
     }
 }

@@ -5,8 +5,8 @@ import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
 import io.runflat.simulator.cluster.SimulatedDisk;
 import io.runflat.testkit.SimulatedProcess.Termination;
-import io.runflat.testkit.file.DiskFaults;
-import io.runflat.testkit.file.DiskFaults.Operation;
+import io.runflat.testkit.file.SimulatedDiskFaults;
+import io.runflat.testkit.file.SimulatedDiskFaults.Operation;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -78,7 +78,7 @@ final class StorageFaults {
     private void failOperations(List<Operation> operations) {
         SimulatedBroker broker = Randomness.pickElement(random, cluster.getBrokers());
         SimulatedDisk disk = Randomness.pickElement(random, broker.getDisks());
-        DiskFaults faults = disk.getFileSystem().getFaults();
+        SimulatedDiskFaults faults = disk.getFileSystem().getFaults();
         double probability = random.nextBoolean() ? 1 : 0.1;
         LOG.info("Failing {} on {} with probability {}", operations, disk, probability);
         faults.failOperations((operation, path) -> {

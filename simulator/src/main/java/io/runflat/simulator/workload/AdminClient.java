@@ -1,16 +1,16 @@
 package io.runflat.simulator.workload;
 
-import static io.runflat.simulator.check.Violations.checkPromise;
+import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
-import io.runflat.controller.protocol.AlterReassignmentsRequest;
-import io.runflat.controller.protocol.AlterTopicConfigsRequest;
-import io.runflat.controller.protocol.ControllerRequest;
-import io.runflat.controller.protocol.CreateTopicsRequest;
-import io.runflat.controller.protocol.DeleteTopicsRequest;
-import io.runflat.controller.protocol.ElectLeadersRequest;
-import io.runflat.controller.protocol.Outcome;
+import io.runflat.control.protocol.AlterReassignmentsRequest;
+import io.runflat.control.protocol.AlterTopicConfigsRequest;
+import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.DeleteTopicsRequest;
+import io.runflat.control.protocol.ElectLeadersRequest;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;

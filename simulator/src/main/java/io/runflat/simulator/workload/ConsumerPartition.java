@@ -1,6 +1,6 @@
 package io.runflat.simulator.workload;
 
-import static io.runflat.simulator.check.Violations.checkPromise;
+import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -25,7 +25,9 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 
-/** The position of a {@link ConsumerClient} in one partition. Now and then it asks for the end offset and seeks back. */
+/**
+ * The position of a {@link ConsumerClient} in one partition. Now and then it asks for the end offset and seeks back.
+ */
 final class ConsumerPartition {
     private static final int SEEK_ONE_IN = 60;
     private static final int NO_EPOCH = -1;
@@ -148,7 +150,7 @@ final class ConsumerPartition {
         // The topic may have been deleted since its last election.
         int latestEpoch = committed != null ? committed.leaderEpoch() : getLog().getLastEpoch();
         boolean isReplacedLeader = replica != null
-                && replica.isMarkerCommitted()
+                && replica.isEpochMarkerCommitted()
                 && replica.getInfo().leaderEpoch() < latestEpoch;
         return isReplacedLeader ? Objects.requireNonNull(replica).getHighWatermark() : committedOffsetAtFetch;
     }

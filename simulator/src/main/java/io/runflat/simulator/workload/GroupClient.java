@@ -13,14 +13,14 @@ public final class GroupClient extends SimulatedClient {
 
     final String groupId;
     final GroupChecker checker;
-    private final List<GroupMember> members;
+    private final List<SimulatedGroupMember> members;
 
     public GroupClient(SimulatedCluster cluster, String groupId) {
         super(cluster, STEP_INTERVAL_MS);
         this.groupId = groupId;
         this.checker = new GroupChecker(groupId);
         this.members = IntStream.range(0, random.nextInt(1, 4))
-                .mapToObj(index -> new GroupMember(
+                .mapToObj(index -> new SimulatedGroupMember(
                         this,
                         Randomness.pickElement(random, List.of(ClientPolicy.values())),
                         random.nextInt(3) == 0 ? "instance-" + index : null))
@@ -36,7 +36,7 @@ public final class GroupClient extends SimulatedClient {
 
     @Override
     void runStep() {
-        members.forEach(GroupMember::runStep);
+        members.forEach(SimulatedGroupMember::runStep);
     }
 
     @Override

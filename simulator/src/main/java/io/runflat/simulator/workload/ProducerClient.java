@@ -181,7 +181,7 @@ public final class ProducerClient extends SimulatedClient {
                             .get(index);
             partitions.get(attempt.partitionIndex()).handleResult(attempt, result);
         }
-        // After a disconnect, all unanswered requests fail before any batch is resent.
+        // After a disconnect, all pending requests fail before any batch is resent.
         if (response != null) {
             sendBatches();
         }

@@ -1,6 +1,6 @@
 package io.runflat.simulator.workload;
 
-import static io.runflat.simulator.check.Violations.checkPromise;
+import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.simulator.check.BatchStream;

@@ -8,7 +8,9 @@ import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
 
-/** Replays one partition from random offsets on any replica. It bypasses the Kafka protocol, which serves only leaders. */
+/**
+ * Replays one partition from random offsets on any replica. It bypasses the Kafka protocol, which serves only leaders.
+ */
 public final class ReplicaReader extends SimulatedClient {
     private static final long READ_INTERVAL_MS = 50;
 

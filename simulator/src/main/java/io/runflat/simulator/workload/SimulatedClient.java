@@ -21,7 +21,10 @@ public abstract class SimulatedClient {
 
     abstract void runStep();
 
-    /** Returns whether the client has nothing left to do. For most, an operation after {@link #beginFinishing} succeeded. */
+    /**
+     * Returns whether the client has nothing left to do. For most, an operation after {@link #beginFinishing}
+     * succeeded.
+     */
     public abstract boolean isFinished();
 
     public final void scheduleNextStep() {

@@ -22,7 +22,9 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Updates and deletes keys in the first partition of the compacted topic, and reads it from the start again and again. */
+/**
+ * Updates and deletes keys in the first partition of the compacted topic, and reads it from the start again and again.
+ */
 public final class TableClient extends SimulatedClient {
     private static final long STEP_INTERVAL_MS = 40;
     private static final int KEY_WINDOW = 12;

@@ -129,7 +129,7 @@ class HistoryCheckerTest {
     }
 
     @Test
-    void rejectsCommitOfRefusedBatch() {
+    void rejectsCommitOfRejectedBatch() {
         ProducedBatch batch = createBatch(2);
         history.recordProduceResult(batch, Errors.NOT_ENOUGH_REPLICAS, -1);
 

@@ -1,8 +1,9 @@
 package io.runflat.storage.checkpoint;
 
 /**
- * A checkpoint is a sequence of records: length, checksum, type and body. It has a header, then for each log its unflushed
- * runs, its history pieces and its state, then the summary. The checksum is salted with the record's position and type.
+ * A checkpoint is a sequence of records: length, checksum, type and body. It has a header, then for each log its
+ * unflushed runs, its history pieces and its state, then the summary. The checksum is salted with the record's position
+ * and type.
  */
 final class CheckpointFormat {
     static final String FILE_NAME = "checkpoint";
@@ -24,7 +25,10 @@ final class CheckpointFormat {
 
     /** A piece of the snapshot that the log is receiving. */
     static final byte RECEIVED_HISTORY = 7;
-    /** The number of preceding records that belong to the log, and its state. The type implies format version 3, so that a damaged header record loses no log. */
+    /**
+     * The number of preceding records that belong to the log, and its state. The type implies format version 3, so that
+     * a damaged header record loses no log.
+     */
     static final byte LOG = 8;
 
     private CheckpointFormat() {}

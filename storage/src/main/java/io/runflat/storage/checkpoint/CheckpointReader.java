@@ -70,8 +70,8 @@ public final class CheckpointReader {
     }
 
     /**
-     * Returns null if the checksum differs. No length is too large, since version 1 has a log's whole history in one record.
-     * A long record is verified before it is allocated, so that a damaged length cannot exhaust the heap.
+     * Returns null if the checksum differs. No length is too large, since version 1 has a log's whole history in one
+     * record. A long record is verified before it is allocated, so that a damaged length cannot exhaust the heap.
      */
     private static @Nullable ByteBuffer readBody(
             FileHandle file, long recordPosition, byte type, int length, int expectedChecksum) throws IOException {

@@ -60,7 +60,9 @@ final class BandwidthProbe {
         lastWrittenBytes = writtenBytes;
     }
 
-    /** Returns true once a recent attempt has written one second of load within a second. Otherwise starts one if due. */
+    /**
+     * Returns true once a recent attempt has written one second of load within a second. Otherwise starts one if due.
+     */
     boolean confirmBandwidth() {
         long nowNanos = context.clock().getMonotonicNanos();
         int writeCount = (int) (requiredBytesPerSecond / writeBytes);

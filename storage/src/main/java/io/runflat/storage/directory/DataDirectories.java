@@ -26,11 +26,12 @@ public final class DataDirectories {
     private DataDirectories() {}
 
     /**
-     * Creates or locks and recovers the directory at {@code path} on the background loop. Fails with an {@link
-     * java.io.IOException} if the directory is in use, is unreadable or has an unknown format version. A new or damaged
-     * directory must write its identity, and waits for free space if the disk is full.
+     * Creates or locks and recovers the directory at {@code path} on the background loop. Fails with an
+     * {@link java.io.IOException} if the directory is in use, is unreadable or has an unknown format version. A new or
+     * damaged directory must write its identity, and waits for free space if the disk is full.
      *
-     * @param random the source of IDs, so it must not repeat the values of an earlier start; used only on the background loop
+     * @param random the source of IDs, so it must not repeat the values of an earlier start; used only on the
+     *     background loop
      * @param allocator supplies the memory budget through {@link ByteBufAllocator#buffer(int, int)}
      */
     public static CompletableFuture<DataDirectory> open(

@@ -45,9 +45,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens a directory: loads the checkpoint and replays the WAL. It reads no segment. If anything that was synced is lost,
- * the directory keeps what is readable and gets a new ID; docs/storage.md has the decision table. Runs on the background
- * loop.
+ * Opens a directory: loads the checkpoint and replays the WAL. It reads no segment. If anything that was synced is
+ * lost, the directory keeps what is readable and gets a new ID; docs/storage.md has the decision table. Runs on the
+ * background loop.
  */
 public final class DirectoryRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryRecovery.class);
@@ -217,7 +217,10 @@ public final class DirectoryRecovery {
                 .filter(index -> index >= 0);
     }
 
-    /** Moves what the new checkpoint makes unreachable into quarantine: {@code unusedFiles}, shared files and its predecessor. */
+    /**
+     * Moves what the new checkpoint makes unreachable into quarantine: {@code unusedFiles}, shared files and its
+     * predecessor.
+     */
     private void writeCheckpoint(Identity identity, WalRecovery wal, List<Path> unusedFiles) throws IOException {
         segmentFiles.syncFiles(segmentFiles.getUnsyncedFiles());
         segmentFiles.syncDirectory();

@@ -2,7 +2,7 @@ package io.runflat.storage.directory;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
-import io.runflat.common.RelapseBackoff;
+import io.runflat.common.FlappingBackoff;
 import io.runflat.storage.StorageConfig;
 import io.runflat.storage.io.DirectoryContext;
 import io.runflat.storage.io.IoTask;
@@ -18,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides from the age of unfinished I/O and from the backlog whether a directory is degraded. Runs on the first shard's
- * loop, which never waits for the disk.
+ * Decides from the age of unfinished I/O and from the backlog whether a directory is degraded. Runs on the first
+ * shard's loop, which never waits for the disk.
  */
 final class HealthMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(HealthMonitor.class);
@@ -30,7 +30,7 @@ final class HealthMonitor {
     /** While a directory is degraded, its partitions have one copy less and its backlog grows. */
     private static final int MAX_BACKOFF_FACTOR = 3;
 
-    private static final int RELAPSE_WINDOW_HEALTHY_PERIODS = 6;
+    private static final int FLAPPING_WINDOW_HEALTHY_PERIODS = 6;
 
     private final DirectoryServices services;
     private final DirectoryContext context;
@@ -40,7 +40,7 @@ final class HealthMonitor {
     private final MemoryBudget budget;
     private final List<MonitoredLoop> readLoops;
     private final BandwidthProbe bandwidthProbe;
-    private final RelapseBackoff backoff;
+    private final FlappingBackoff backoff;
     private final AtomicBoolean maintenancePending = new AtomicBoolean();
     private CompletableFuture<Void> probe = CompletableFuture.completedFuture(null);
     private long lastTickMs;
@@ -59,9 +59,9 @@ final class HealthMonitor {
         this.budget = budget;
         this.readLoops = services.segmentReader().getLoops();
         this.bandwidthProbe = new BandwidthProbe(context);
-        this.backoff = new RelapseBackoff(
+        this.backoff = new FlappingBackoff(
                 MAX_BACKOFF_FACTOR,
-                RELAPSE_WINDOW_HEALTHY_PERIODS * config.timing().healthyPeriodMs());
+                FLAPPING_WINDOW_HEALTHY_PERIODS * config.timing().healthyPeriodMs());
         this.recoveredBacklogBytes = getBacklogBytes();
         this.lastTickMs = context.clock().getMonotonicMs();
         this.observedSinceMs = lastTickMs;
@@ -139,8 +139,8 @@ final class HealthMonitor {
     }
 
     /**
-     * Pacing ends when 50% of the pinned limit or 80% of the WAL is in use. Memory that waits for the WAL does not count,
-     * because faster flushes would only slow the WAL.
+     * Pacing ends when 50% of the pinned limit or 80% of the WAL is in use. Memory that waits for the WAL does not
+     * count, because faster flushes would only slow the WAL.
      */
     private void updateWritePressure() {
         long walBacklogBytes =

@@ -53,7 +53,10 @@ record Identity(
         return new Identity(directoryId, formationId, walSalt, walFileCount, sharedEndIndex, formatVersion, value);
     }
 
-    /** Must be durable before a checkpoint or frame of the current version, which an older release would count as damage. */
+    /**
+     * Must be durable before a checkpoint or frame of the current version, which an older release would count as
+     * damage.
+     */
     Identity withCurrentFormatVersion() {
         return new Identity(
                 directoryId, formationId, walSalt, walFileCount, sharedEndIndex, FormatVersion.CURRENT, knownBrokerIds);

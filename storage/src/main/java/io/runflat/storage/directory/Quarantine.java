@@ -25,8 +25,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the files that recovery could not attribute to a log, and the records that a forced election discarded, since they
- * may be the last copy. Each directory ID has its own subdirectory. Owned by the background loop, except where noted.
+ * Keeps the files that recovery could not attribute to a log, and the records that a forced election discarded, since
+ * they may be the last copy. Each directory ID has its own subdirectory. Owned by the background loop, except where
+ * noted.
  */
 final class Quarantine {
     private static final Logger LOGGER = LoggerFactory.getLogger(Quarantine.class);
@@ -41,7 +42,9 @@ final class Quarantine {
     private final Path root;
     private final AtomicReference<@Nullable Supplier<Set<PartitionId>>> releaseRequest = new AtomicReference<>();
 
-    /** By the ID of their partition. The checkpoint and the WAL files belong to all partitions, and have an empty key. */
+    /**
+     * By the ID of their partition. The checkpoint and the WAL files belong to all partitions, and have an empty key.
+     */
     private final Map<String, List<Path>> filesByPartition = new TreeMap<>();
 
     /** All files, including those written since the start, in the order of the next check for their existence. */

@@ -227,7 +227,7 @@ final class RecoveredDirectory implements DataDirectory {
                 checkpointer.requestCheckpoint();
             }
             started = true;
-            // Not earlier: a broker that is refused by the cluster deletes nothing.
+            // Not earlier: a broker that is rejected by the cluster deletes nothing.
             services.segmentFiles().deleteFiles(orphanFiles);
             services.walFiles().setFileTakenListener(() -> context.background().submitTask(0, this::maintainWal));
             services.walWriter().startWriting();
@@ -295,8 +295,8 @@ final class RecoveredDirectory implements DataDirectory {
     }
 
     /**
-     * Only recovery reads the identity and the checkpoint, so their corruption would stay latent until a restart.
-     * A new checkpoint comes from memory, and recovery needs no frame before it.
+     * Only recovery reads the identity and the checkpoint, so their corruption would stay latent until a restart. A new
+     * checkpoint comes from memory, and recovery needs no frame before it.
      */
     private void rewriteRecoveryFilesIfDue() throws IOException {
         long nowMs = context.clock().getMonotonicMs();

@@ -22,7 +22,10 @@ public final class BlockCompressor {
         /** For data that stays on the disk. */
         SMALL(1),
 
-        /** Finds repeated strings but does not entropy-code the rest. On JSON it is 40% faster, and its output 30% larger. */
+        /**
+         * Finds repeated strings but does not entropy-code the rest. On JSON it is 40% faster, and its output 30%
+         * larger.
+         */
         FAST(-2);
 
         @SuppressWarnings("ImmutableEnumChecker") // Each thread has its own context.
@@ -49,8 +52,8 @@ public final class BlockCompressor {
     }
 
     /**
-     * Returns the size of the result in {@code target}, or {@link #NOT_COMPRESSED} if that would save less than an eighth or
-     * not fit. Data without repeated strings, which includes random text, costs only a sample.
+     * Returns the size of the result in {@code target}, or {@link #NOT_COMPRESSED} if that would save less than an
+     * eighth or not fit. Data without repeated strings, which includes random text, costs only a sample.
      */
     public static int compressBlock(Level level, ByteBuffer source, ByteBuffer target) {
         int length = source.remaining();

@@ -9,7 +9,9 @@ public final class FormatVersion {
     /** The last version whose segments have no trailers. */
     public static final int SECOND = 2;
 
-    public static final int CURRENT = 3;
+    public static final int THIRD = 3;
+
+    public static final int CURRENT = 4;
 
     private FormatVersion() {}
 

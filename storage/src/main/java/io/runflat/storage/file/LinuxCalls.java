@@ -51,8 +51,8 @@ public final class LinuxCalls {
     }
 
     /**
-     * Faults in part of a region from {@link #mapRegion}, as huge pages where the kernel has them. Adding 0 atomically is a
-     * write that keeps whatever another thread stores meanwhile.
+     * Faults in part of a region from {@link #mapRegion}, as huge pages where the kernel has them. Adding 0 atomically
+     * is a write that keeps whatever another thread stores meanwhile.
      */
     public static void populatePages(MemorySegment pages) {
         callFunction(MADVISE, pages.address(), pages.byteSize(), MADV_HUGEPAGE);

@@ -79,8 +79,8 @@ public final class LocalFileSystem implements FileSystem {
     }
 
     /**
-     * Waits while the process or the system is out of file descriptors (EMFILE, ENFILE). That says nothing about the disk, so
-     * callers see a stall and no error.
+     * Waits while the process or the system is out of file descriptors (EMFILE, ENFILE). That says nothing about the
+     * disk, so callers see a stall and no error.
      */
     private static <T> T openWithRetries(Opener<T> opener) throws IOException {
         for (int attemptCount = 1; ; attemptCount++) {
@@ -110,8 +110,8 @@ public final class LocalFileSystem implements FileSystem {
     }
 
     /**
-     * Callers close a file after a write and sync it later through another handle. Linux can forget a writeback error in
-     * between, so each write is synced, and reports its own error as a direct one does.
+     * Callers close a file after a write and sync it later through another handle. Linux can forget a writeback error
+     * in between, so each write is synced, and reports its own error as a direct one does.
      */
     private FileChannel openFallback(Path file, Set<OpenOption> options) throws IOException {
         options.add(StandardOpenOption.DSYNC);
@@ -125,7 +125,10 @@ public final class LocalFileSystem implements FileSystem {
         return channel;
     }
 
-    /** Returns null on any failure but a lack of descriptors. Another error that is unrelated to O_DIRECT recurs in the caller's buffered open. */
+    /**
+     * Returns null on any failure but a lack of descriptors. Another error that is unrelated to O_DIRECT recurs in the
+     * caller's buffered open.
+     */
     private static @Nullable FileChannel tryOpenDirect(Path file, Set<OpenOption> options) throws IOException {
         Set<OpenOption> directOptions = new HashSet<>(options);
         directOptions.add(DIRECT);
@@ -196,7 +199,7 @@ public final class LocalFileSystem implements FileSystem {
         }
     }
 
-    /** Stops at the mount point. The file system above it may be one that refuses a sync, such as SquashFS. */
+    /** Stops at the mount point. The file system above it may be one that rejects a sync, such as SquashFS. */
     @Override
     public void syncAncestors(Path directory) throws IOException {
         Object device = Files.getAttribute(directory, DEVICE_ATTRIBUTE);

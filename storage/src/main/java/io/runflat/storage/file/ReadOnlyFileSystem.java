@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 
-/** Opens every file without write access, refuses every change, and ignores syncs. */
+/** Opens every file without write access, rejects every change, and ignores syncs. */
 public final class ReadOnlyFileSystem extends ForwardingFileSystem {
     public ReadOnlyFileSystem(FileSystem delegate) {
         super(delegate);
@@ -18,23 +18,23 @@ public final class ReadOnlyFileSystem extends ForwardingFileSystem {
         return switch (mode) {
             case BUFFERED -> new ReadOnlyHandle(file, super.openFile(file, OpenMode.BUFFERED_READ));
             case BUFFERED_READ, DIRECT_READ -> new ReadOnlyHandle(file, super.openFile(file, mode));
-            case DIRECT_WRITE, DIRECT_SYNC_WRITE -> throw createRefusal(file);
+            case DIRECT_WRITE, DIRECT_SYNC_WRITE -> throw createRejection(file);
         };
     }
 
     @Override
     public void createDirectories(Path directory) throws IOException {
-        throw createRefusal(directory);
+        throw createRejection(directory);
     }
 
     @Override
     public void renameFile(Path source, Path target) throws IOException {
-        throw createRefusal(source);
+        throw createRejection(source);
     }
 
     @Override
     public void deleteIfExists(Path path) throws IOException {
-        throw createRefusal(path);
+        throw createRejection(path);
     }
 
     @Override
@@ -43,7 +43,7 @@ public final class ReadOnlyFileSystem extends ForwardingFileSystem {
     @Override
     public void syncAncestors(Path directory) {}
 
-    private static IOException createRefusal(Path path) {
+    private static IOException createRejection(Path path) {
         return new IOException("Cannot change " + path + " through a read-only file system");
     }
 
@@ -55,7 +55,7 @@ public final class ReadOnlyFileSystem extends ForwardingFileSystem {
 
         @Override
         public void write(ByteBuffer source, long position) throws IOException {
-            throw createRefusal(path);
+            throw createRejection(path);
         }
 
         @Override
@@ -68,12 +68,12 @@ public final class ReadOnlyFileSystem extends ForwardingFileSystem {
 
         @Override
         public void truncate(long size) throws IOException {
-            throw createRefusal(path);
+            throw createRejection(path);
         }
 
         @Override
         public boolean tryLock() throws IOException {
-            throw createRefusal(path);
+            throw createRejection(path);
         }
 
         @Override

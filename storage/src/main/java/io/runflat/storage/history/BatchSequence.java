@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What a {@link ProducerTable} remembers of one batch. A lost range lists these for the lost batches, in
- * offset order, so that a replica without those batches still recognizes their retries and successors.
+ * What a {@link ProducerTable} remembers of one batch. A lost range lists these for the lost batches, in offset order,
+ * so that a replica without those batches still recognizes their retries and successors.
  */
 public record BatchSequence(long baseOffset, long producerId, short producerEpoch, int baseSequence, int recordCount) {
     private static final int SIZE = 2 * Long.BYTES + Short.BYTES + 2 * Integer.BYTES;

@@ -3,7 +3,7 @@ package io.runflat.storage.history;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
 import io.runflat.storage.EpochMarker;
-import io.runflat.storage.MarkerCodec;
+import io.runflat.storage.EpochMarkerCodec;
 import io.runflat.storage.file.FormatVersion;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,10 +23,10 @@ public final class HistoryBuilder {
             return this;
         }
         int startIndex = markers.size();
-        MarkerCodec.readMarkers(input, markers);
+        EpochMarkerCodec.readEpochMarkers(input, markers);
         producers.decodePiece(input, formatVersion, nowMs);
         if (formatVersion != FormatVersion.FIRST && input.isReadable()) {
-            MarkerCodec.readIds(input, markers.subList(startIndex, markers.size()));
+            EpochMarkerCodec.readIds(input, markers.subList(startIndex, markers.size()));
         }
         return this;
     }
@@ -39,7 +39,7 @@ public final class HistoryBuilder {
     }
 
     /** Returns {@link LogPosition#EMPTY} if there is no marker. */
-    public LogPosition getLastMarker() {
+    public LogPosition getLastEpochMarker() {
         return markers.isEmpty() ? LogPosition.EMPTY : markers.getLast().getPosition();
     }
 
@@ -49,14 +49,14 @@ public final class HistoryBuilder {
 
     /** Replaces the content of both tables. This builder is unusable afterwards. */
     public void moveTo(EpochTable epochTable, ProducerTable producerTable) {
-        epochTable.replaceMarkers(markers);
+        epochTable.replaceEpochMarkers(markers);
         producerTable.replaceWith(producers);
     }
 
     /** Returns the last epoch that starts at or below {@code offset}, or {@link LogPosition#NO_EPOCH}. */
     public int findEpochOfOffset(long offset) {
         EpochTable table = new EpochTable(() -> offset);
-        table.replaceMarkers(markers);
+        table.replaceEpochMarkers(markers);
         return table.findEpochOfOffset(offset);
     }
 }

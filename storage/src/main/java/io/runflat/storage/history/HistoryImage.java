@@ -3,15 +3,15 @@ package io.runflat.storage.history;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.storage.EpochMarker;
-import io.runflat.storage.MarkerCodec;
+import io.runflat.storage.EpochMarkerCodec;
 import io.runflat.storage.file.FormatVersion;
 import java.util.List;
 
 /**
  * The epoch markers and the committed producer rows of a log at one time. Immutable and thread-safe.
  *
- * <p>It is encoded in pieces of at most 320 KiB. Each has a count and as many markers, and then a count and as many rows.
- * The suffix of {@link ProducerRows} and the IDs of the markers follow, except in pieces of earlier releases.
+ * <p>It is encoded in pieces of at most 320 KiB. Each has a count and as many markers, and then a count and as many
+ * rows. The suffix of {@link ProducerRows} and the IDs of the markers follow, except in pieces of earlier releases.
  */
 public record HistoryImage(List<EpochMarker> markers, ProducerRows producers) {
     private static final int MAX_MARKERS_PER_PIECE = 2048;
@@ -26,22 +26,22 @@ public record HistoryImage(List<EpochMarker> markers, ProducerRows producers) {
         int startIndex = Math.clamp((long) pieceIndex * MAX_MARKERS_PER_PIECE, 0, markers.size());
         List<EpochMarker> pieceMarkers =
                 markers.subList(startIndex, Math.min(startIndex + MAX_MARKERS_PER_PIECE, markers.size()));
-        ByteBuf output = MarkerCodec.writeMarkers(Unpooled.buffer(), pieceMarkers);
+        ByteBuf output = EpochMarkerCodec.writeEpochMarkers(Unpooled.buffer(), pieceMarkers);
         producers.encodePiece(pieceIndex, output, FormatVersion.CURRENT);
-        return MarkerCodec.writeIds(output, pieceMarkers);
+        return EpochMarkerCodec.writeIds(output, pieceMarkers);
     }
 
     /** Also an estimate of the heap that this image retains. */
     public long getVersion1SizeBytes() {
         return 2 * Integer.BYTES
-                + (long) markers.size() * MarkerCodec.MARKER_BYTES
+                + (long) markers.size() * EpochMarkerCodec.MARKER_BYTES
                 + (long) producers.getRowCount() * VERSION_1_ROW_BYTES;
     }
 
     /** Format version 1 has the whole history in one piece. */
     public ByteBuf encodeVersion1() {
-        ByteBuf output =
-                MarkerCodec.writeMarkers(Unpooled.buffer(), markers).capacity(Math.toIntExact(getVersion1SizeBytes()));
+        ByteBuf output = EpochMarkerCodec.writeEpochMarkers(Unpooled.buffer(), markers)
+                .capacity(Math.toIntExact(getVersion1SizeBytes()));
         producers.encodeVersion1(output);
         return output;
     }

@@ -7,9 +7,9 @@ import io.runflat.storage.RememberedBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies of producers' rows from before their first batch of a leader epoch. Those batches may still be in flight to the former
- * leader while later ones displace them, and compaction or a deletion may remove them from the log before their retry. The
- * append time of a copy is the time at which it was made.
+ * Copies of producers' rows from before their first batch of a leader epoch. Those batches may still be in flight to
+ * the former leader while later ones displace them, and compaction or a deletion may remove them from the log before
+ * their retry. The append time of a copy is the time at which it was made.
  */
 final class InheritedRows {
     /** So many copies are kept beyond one per producer. */

@@ -9,8 +9,9 @@ import io.runflat.storage.ElementCounts;
  * An immutable copy of a {@link ProducerTable}, which any thread may encode. A piece is a row count and that many rows.
  * Append times are written as ages, which no clock jump can falsify.
  *
- * <p>A piece may have a suffix, which release 0.2.0 ignores: the LogAppendTimes of its rows, the {@link ExpiredProducers}, and
- * a count and that many {@link InheritedRows} with their LogAppendTimes. Inherited rows have pieces of their own.
+ * <p>A piece may have a suffix, which release 0.2.0 ignores: the LogAppendTimes of its rows, the
+ * {@link ExpiredProducers}, and a count and that many {@link InheritedRows} with their LogAppendTimes. Inherited rows
+ * have pieces of their own.
  */
 public final class ProducerRows {
     public static final int MAX_PIECE_BYTES =

@@ -175,7 +175,9 @@ public final class ProducerTable implements ProducerHistory {
         return batches;
     }
 
-    /** Adds the rows of one piece of {@link ProducerRows}. After a {@link MalformedDataException}, discard the table. */
+    /**
+     * Adds the rows of one piece of {@link ProducerRows}. After a {@link MalformedDataException}, discard the table.
+     */
     public void decodePiece(ByteBuf input, int formatVersion, long nowMs) {
         int startRow = rows.getRowCount();
         ProducerRows.decodeRows(rows, input, formatVersion, nowMs);

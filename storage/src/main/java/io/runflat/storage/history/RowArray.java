@@ -6,9 +6,9 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The 128-byte rows of a {@link ProducerTable}, in copy-on-write pages, so that neither growth nor a snapshot copies the
- * whole table. A row has a ring of five slots, each of which describes one batch. With the first LogAppendTime, all rows grow by a word
- * per slot.
+ * The 128-byte rows of a {@link ProducerTable}, in copy-on-write pages, so that neither growth nor a snapshot copies
+ * the whole table. A row has a ring of five slots, each of which describes one batch. With the first LogAppendTime, all
+ * rows grow by a word per slot.
  */
 final class RowArray {
     static final int RING_SIZE = 5;
@@ -186,7 +186,9 @@ final class RowArray {
         return NO_SLOT;
     }
 
-    /** Returns null unless the row has a batch with the epoch and sequences of {@code batch}, and with {@code checksum}. */
+    /**
+     * Returns null unless the row has a batch with the epoch and sequences of {@code batch}, and with {@code checksum}.
+     */
     @Nullable
     RememberedBatch findBatch(int row, BatchSequence batch, int checksum) {
         int slot = findSlot(row, batch.baseSequence(), batch.recordCount());

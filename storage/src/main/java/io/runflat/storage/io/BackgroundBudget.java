@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The one rate limit of all background work on a directory. {@link CongestionController} sets the rate, and waiting
- * classes share it by weighted fair queueing, so none starves. Each requester bounds its own number of waiting requests.
- * Thread-safe.
+ * classes share it by weighted fair queueing, so none starves. Each requester bounds its own number of waiting
+ * requests. Thread-safe.
  */
 public final class BackgroundBudget {
     private static final double BURST_SECONDS = 0.01;
@@ -70,8 +70,8 @@ public final class BackgroundBudget {
     }
 
     /**
-     * Runs {@code onGranted} when work of {@code sizeBytes} may start: inline or on any thread, so it must only submit a
-     * task. Requests of one class are granted in order.
+     * Runs {@code onGranted} when work of {@code sizeBytes} may start: inline or on any thread, so it must only submit
+     * a task. Requests of one class are granted in order.
      */
     public void requestBytes(WorkClass workClass, long sizeBytes, Runnable onGranted) {
         if (workClass == WorkClass.NEEDED_COMPACTION) {

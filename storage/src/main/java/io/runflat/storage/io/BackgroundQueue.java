@@ -14,12 +14,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class BackgroundQueue {
     private final MonitoredLoop loop;
     private final IoScheduler scheduler;
-    private final DirectoryStatus status;
+    private final DirectoryIoStatus status;
     private final long retryDelayNanos;
     private final Queue<IoTask> pacedTasks = new ConcurrentLinkedQueue<>();
     private final AtomicInteger pacedTaskCount = new AtomicInteger();
 
-    BackgroundQueue(MonitoredLoop loop, IoScheduler scheduler, DirectoryStatus status, long retryDelayMs) {
+    BackgroundQueue(MonitoredLoop loop, IoScheduler scheduler, DirectoryIoStatus status, long retryDelayMs) {
         this.loop = loop;
         this.scheduler = scheduler;
         this.status = status;
@@ -30,7 +30,9 @@ public final class BackgroundQueue {
         return loop;
     }
 
-    /** Paced tasks run in order. One that finds the disk full runs again until it succeeds, so it must be idempotent. */
+    /**
+     * Paced tasks run in order. One that finds the disk full runs again until it succeeds, so it must be idempotent.
+     */
     public void submitPacedTask(IoTask task) {
         pacedTasks.add(task);
         if (pacedTaskCount.getAndIncrement() == 0 && !status.isStopped()) {
@@ -45,7 +47,9 @@ public final class BackgroundQueue {
         }
     }
 
-    /** Like {@link #submitTask}, but runs {@code onFinished} on any thread afterwards, also if the task never starts. */
+    /**
+     * Like {@link #submitTask}, but runs {@code onFinished} on any thread afterwards, also if the task never starts.
+     */
     public void submitTask(IoTask task, Runnable onFinished) {
         if (status.isStopped()) {
             onFinished.run();

@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads checksummed files. A bad block reads as zeros, so the caller finds it as corruption. An error
- * that is intermittent, affects the whole volume or exceeds {@link #MAX_BAD_BLOCK_COUNT} is thrown. Thread-safe.
+ * Reads checksummed files. A bad block reads as zeros, so the caller finds it as corruption. An error that is
+ * intermittent, affects the whole volume or exceeds {@link #MAX_BAD_BLOCK_COUNT} is thrown. Thread-safe.
  */
 public final class BlockReader {
     private static final Logger LOGGER = LoggerFactory.getLogger(BlockReader.class);

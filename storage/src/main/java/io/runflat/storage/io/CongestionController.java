@@ -7,12 +7,13 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Finds the rate of background work at which live traffic is not delayed, on a volume and cores of unknown speed. Guarded
- * by its {@link BackgroundBudget}.
+ * Finds the rate of background work at which live traffic is not delayed, on a volume and cores of unknown speed.
+ * Guarded by its {@link BackgroundBudget}.
  *
- * <p>The one signal is the delay of live traffic. Its excess over a target accumulates, so a volume that pauses at its cap
- * and a core that is a little too busy both cause a reduction. The limit then follows a cubic curve, as in TCP CUBIC: it
- * returns quickly to just below the rate that was too high, and probes beyond it slowly. See journal/background-budget.md.
+ * <p>The one signal is the delay of live traffic. Its excess over a target accumulates, so a volume that pauses at its
+ * cap and a core that is a little too busy both cause a reduction. The limit then follows a cubic curve, as in TCP
+ * CUBIC: it returns quickly to just below the rate that was too high, and probes beyond it slowly. See
+ * journal/background-budget.md.
  */
 final class CongestionController {
     static final double MIN_RATE = 8e6;
@@ -28,11 +29,17 @@ final class CongestionController {
 
     /** An append that has waited this long shows a stall, which says nothing about the baseline. */
     private static final long STALL_NANOS = 250_000_000;
-    /** The delay that background work may add: the higher of the two. A busy machine's delay varies by a third without it. */
+    /**
+     * The delay that background work may add: the higher of the two. A busy machine's delay varies by a third without
+     * it.
+     */
     private static final double ADDED_DELAY_MS = 0.8;
 
     private static final double ADDED_DELAY_PER_BASELINE = 0.5;
-    /** A reduction follows this long at twice the allowed added delay, or on a quiet machine one disk pause of about 45 ms. */
+    /**
+     * A reduction follows this long at twice the allowed added delay, or on a quiet machine one disk pause of about 45
+     * ms.
+     */
     private static final double MAX_EXCESS_SECONDS = 0.25;
 
     private static final double DELAY_TIME_CONSTANT_SECONDS = 1;
@@ -43,7 +50,9 @@ final class CongestionController {
     private static final double REPEATED_REDUCTION_FACTOR = 0.8;
     private static final double REDUCED_SHARE = 0.78;
     private static final double PLATEAU_SHARE = 0.89;
-    /** Overshooting a volume's cap pauses it, so that plateau is long. Overshooting a core's or a link's costs little. */
+    /**
+     * Overshooting a volume's cap pauses it, so that plateau is long. Overshooting a core's or a link's costs little.
+     */
     private static final double MAX_PLATEAU_SECONDS = 8;
 
     private static final double MIN_PLATEAU_SECONDS = 1.5;

@@ -5,8 +5,9 @@ import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 
 /**
- * Samples the delay of one shard's live traffic for the {@link BackgroundBudget}: how late a timer fires, which includes
- * the wait for a core, the age of the oldest unsynced append, and the round trip to its followers. Owned by the shard's event loop.
+ * Samples the delay of one shard's live traffic for the {@link BackgroundBudget}: how late a timer fires, which
+ * includes the wait for a core, the age of the oldest unsynced append, and the round trip to its followers. Owned by
+ * the shard's event loop.
  */
 public final class DelayProbe {
     private static final long INTERVAL_NANOS = 8_000_000;

@@ -12,7 +12,7 @@ public record DirectoryContext(
         StorageConfig config,
         FileSystem fileSystem,
         Clock clock,
-        DirectoryStatus status,
+        DirectoryIoStatus status,
         IoScheduler scheduler,
         BackgroundBudget budget,
         BackgroundQueue background,
@@ -22,7 +22,7 @@ public record DirectoryContext(
     public static DirectoryContext create(
             Path path, StorageConfig config, FileSystem fileSystem, EventLoop backgroundLoop) {
         Clock clock = backgroundLoop.getClock();
-        DirectoryStatus status = new DirectoryStatus(path);
+        DirectoryIoStatus status = new DirectoryIoStatus(path);
         BackgroundBudget budget = new BackgroundBudget(clock);
         IoScheduler scheduler = new IoScheduler(clock, config.wal().minCommitIntervalNanos(), budget);
         BackgroundQueue background = new BackgroundQueue(

@@ -7,8 +7,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Paces the writes that live traffic needs on a volume of unknown speed: WAL commits, and the flushes and checkpoints that
- * follow them. All other work has the {@link BackgroundBudget}. Thread-safe.
+ * Paces the writes that live traffic needs on a volume of unknown speed: WAL commits, and the flushes and checkpoints
+ * that follow them. All other work has the {@link BackgroundBudget}. Thread-safe.
  *
  * <p>An operation costs its size, but at least {@link #OPERATION_COST}, so one rate covers both a bandwidth cap and an
  * IOPS cap. A series of slow commits that background work does not explain lengthens the commit interval temporarily.
@@ -98,7 +98,9 @@ public final class IoScheduler {
         delayNextWrite(Math.max(sizeBytes, OPERATION_COST));
     }
 
-    /** The first of consecutive syncs commits the file system's journal, and each further one only flushes the cache. */
+    /**
+     * The first of consecutive syncs commits the file system's journal, and each further one only flushes the cache.
+     */
     public synchronized void recordSyncs(int fileCount) {
         delayNextWrite((OPERATIONS_PER_SYNC + fileCount - 1) * OPERATION_COST);
     }

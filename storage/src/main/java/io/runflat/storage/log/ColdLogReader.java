@@ -58,8 +58,8 @@ final class ColdLogReader {
     }
 
     /**
-     * Keeping pace with the log's growth is live traffic, so every sequential reader catches up: only the rest of a read
-     * is charged to the background budget. Its window records up to which tail position the growth was deducted.
+     * Keeping pace with the log's growth is live traffic, so every sequential reader catches up: only the rest of a
+     * read is charged to the background budget. Its window records up to which tail position the growth was deducted.
      */
     ReadStatus startRead(long offset) {
         Extent extent = log.state.extents.findExtent(offset);

@@ -94,7 +94,10 @@ final class DamageTracker implements LogDamage {
                 ByteBufUtil.getBytes(BatchSequence.encodeSequences(sequences)));
     }
 
-    /** Returns the status of a read at {@code offset} of {@code extent}, or null if the data is held and no damage is known. */
+    /**
+     * Returns the status of a read at {@code offset} of {@code extent}, or null if the data is held and no damage is
+     * known.
+     */
     @Nullable
     ReadStatus checkOffset(Extent extent, long offset) {
         boolean isCorrupt = extent.isHeld() && integrity.corruptRanges.containsOffset(offset);
@@ -111,7 +114,9 @@ final class DamageTracker implements LogDamage {
         return isCorrupt ? ReadStatus.FAILED : null;
     }
 
-    /** Reads the start of the next corrupt range again, so that a restored file is used even if no consumer asks for it. */
+    /**
+     * Reads the start of the next corrupt range again, so that a restored file is used even if no consumer asks for it.
+     */
     void recheckNextRange() {
         if (sweepRunning || shard.getTickTimeMs() < nextSweepMs) {
             return;
@@ -144,7 +149,9 @@ final class DamageTracker implements LogDamage {
         }
     }
 
-    /** Records the findings before it runs {@code callback}. {@code rebuildsIndex} also writes the missing index slots. */
+    /**
+     * Records the findings before it runs {@code callback}. {@code rebuildsIndex} also writes the missing index slots.
+     */
     void verifyExtent(Extent extent, SegmentQuery.Verify query, boolean rebuildsIndex, Consumer<ReadResult> callback) {
         EpochHistory epochs = state.epochs.createCopy();
         Consumer<ReadResult> handler = result -> shard.loop.execute(() -> {
@@ -237,7 +244,10 @@ final class DamageTracker implements LogDamage {
         return isNew;
     }
 
-    /** Persists a new lost range. The listener runs in its own task, because the caller may be inside a fetch or an append. */
+    /**
+     * Persists a new lost range. The listener runs in its own task, because the caller may be inside a fetch or an
+     * append.
+     */
     void publishLostRange() {
         log.recordIntegrityChange();
         shard.loop.execute(() -> log.notifyListener(PartitionLog.Listener::onLostRangeAdded));

@@ -21,8 +21,8 @@ import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The disjoint extents of one log. Together with the unflushed batches of the tail, they cover all offsets from the start
- * of the log. Both may have an offset: replay keeps in memory what had been flushed, and then perhaps replaced.
+ * The disjoint extents of one log. Together with the unflushed batches of the tail, they cover all offsets from the
+ * start of the log. Both may have an offset: replay keeps in memory what had been flushed, and then perhaps replaced.
  *
  * <p>Methods that remove extents return the segments whose files are no longer needed.
  */
@@ -37,8 +37,8 @@ final class ExtentMap {
     private long compactedEndOffset;
 
     /**
-     * Null after a restart: beyond its checkpointed end, the last file and its index may hold obsolete data. Never a segment
-     * whose last offset is replaced, since a truncation of its file may be pending.
+     * Null after a restart: beyond its checkpointed end, the last file and its index may hold obsolete data. Never a
+     * segment whose last offset is replaced, since a truncation of its file may be pending.
      */
     private @Nullable Segment appendableSegment;
 
@@ -119,8 +119,8 @@ final class ExtentMap {
     }
 
     /**
-     * Returns the held extent that ends at {@code endOffset}, if its file contains its batches and nothing that is needed after
-     * them.
+     * Returns the held extent that ends at {@code endOffset}, if its file contains its batches and nothing that is
+     * needed after them.
      */
     @Nullable
     Extent findTruncatableExtent(long endOffset) {
@@ -144,8 +144,8 @@ final class ExtentMap {
     }
 
     /**
-     * Adds the offsets by which {@code written} exceeds {@code target}, except those that a replacement provides. If there
-     * are none, the file is not writable, and the next flush starts a new segment.
+     * Adds the offsets by which {@code written} exceeds {@code target}, except those that a replacement provides. If
+     * there are none, the file is not writable, and the next flush starts a new segment.
      */
     List<Segment> completeFlush(Segment target, Segment written) {
         flushTarget = null;
@@ -208,7 +208,10 @@ final class ExtentMap {
         return releaseSegments(listSegments(removed));
     }
 
-    /** Replaces all offsets below the end of {@code hole}. The caller deletes what a running flush writes, unless it is in use. */
+    /**
+     * Replaces all offsets below the end of {@code hole}. The caller deletes what a running flush writes, unless it is
+     * in use.
+     */
     List<Segment> replacePrefix(Extent hole) {
         flushTarget = null;
         appendableSegment = null;
@@ -221,7 +224,10 @@ final class ExtentMap {
         return releaseSegments(listSegments(replaced));
     }
 
-    /** Removes the offsets at or above {@code offset}. The caller deletes what a running flush writes, unless it is in use. */
+    /**
+     * Removes the offsets at or above {@code offset}. The caller deletes what a running flush writes, unless it is in
+     * use.
+     */
     List<Segment> removeFrom(long offset) {
         flushTarget = null;
         appendableSegment = null;

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Queue;
 
 /**
- * Captures the logs of one shard for one checkpoint, a few per loop turn. A log with much committed data is flushed first.
- * The image of any other contains its data, which saves a write and a sync for each slow partition.
+ * Captures the logs of one shard for one checkpoint, a few per loop turn. A log with much committed data is flushed
+ * first. The image of any other contains its data, which saves a write and a sync for each slow partition.
  */
 public final class ImageCollector {
     private static final int MAX_LOGS_PER_TURN = 256;

@@ -13,8 +13,8 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One open log's state, journal and listener, with the mutations that its readers and its flushes cause.
- * Once closed, it ignores them. Owned by the shard's event loop.
+ * One open log's state, journal and listener, with the mutations that its readers and its flushes cause. Once closed,
+ * it ignores them. Owned by the shard's event loop.
  */
 final class JournaledLog {
     static final LogConfig DEFAULT_CONFIG =

@@ -5,8 +5,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Finds the offsets of one log that are younger than {@code min.compaction.lag.ms}. A segment's write time is that of its
- * last record, so it does not bound the age of the others. Owned by the shard's event loop.
+ * Finds the offsets of one log that are younger than {@code min.compaction.lag.ms}. A segment's write time is that of
+ * its last record, so it does not bound the age of the others. Owned by the shard's event loop.
  */
 final class LagWindow {
     private static final int MAX_SAMPLE_COUNT = 16;
@@ -22,7 +22,9 @@ final class LagWindow {
         this.log = log;
     }
 
-    /** Samples the log end, and returns the offset from which all records are younger than the positive {@code lagMs}. */
+    /**
+     * Samples the log end, and returns the offset from which all records are younger than the positive {@code lagMs}.
+     */
     long advanceStartOffset(RetentionTimes times, long lagMs) {
         long nowMs = times.getMonotonicMs();
         if (samples.isEmpty() || nowMs - samples.getLast().monotonicMs() > lagMs / MAX_SAMPLE_COUNT) {

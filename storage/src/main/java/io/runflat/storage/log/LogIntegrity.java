@@ -24,12 +24,17 @@ final class LogIntegrity {
         return !isDamaged() && scrubOffset == 0 && scrubSequence == 0;
     }
 
-    /** Returns the end of the corrupt or lost range that contains {@code offset}, or {@code offset} if there is none. */
+    /**
+     * Returns the end of the corrupt or lost range that contains {@code offset}, or {@code offset} if there is none.
+     */
     long findEndOfDamage(long offset) {
         return Math.max(corruptRanges.findEndOfRange(offset), lostRanges.findEndOfRange(offset));
     }
 
-    /** Returns whether the range is new. At the limit, the intact offsets between the nearest ranges count as corrupt too. */
+    /**
+     * Returns whether the range is new. At the limit, the intact offsets between the nearest ranges count as corrupt
+     * too.
+     */
     boolean addCorruptRange(long startOffset, long endOffset) {
         boolean isNew = corruptRanges.addRange(startOffset, endOffset);
         corruptRanges.mergeNearestRanges(MAX_CORRUPT_RANGE_COUNT);

@@ -16,10 +16,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the mutations of one log into WAL entries, and their completions into the durable position. Each method is called
- * after the mutation. Owned by the shard's event loop.
+ * Turns the mutations of one log into WAL entries, and their completions into the durable position. Each method is
+ * called after the mutation. Owned by the shard's event loop.
  *
- * <p>It holds no reference to its entries: with thousands of logs, the garbage collector would scan each journal after each append.
+ * <p>It holds no reference to its entries: with thousands of logs, the garbage collector would scan each journal after
+ * each append.
  */
 final class LogJournal {
     private static final long NO_ENTRY = -1;

@@ -29,8 +29,8 @@ import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * Rebuilds the logs from checkpoint images and WAL entries. A checkpoint captures each log at its own time, possibly ahead
- * of the WAL, so versions and log IDs decide which entries apply. Runs on the background loop.
+ * Rebuilds the logs from checkpoint images and WAL entries. A checkpoint captures each log at its own time, possibly
+ * ahead of the WAL, so versions and log IDs decide which entries apply. Runs on the background loop.
  */
 public final class LogReplayer {
     private final MemoryBudget budget;
@@ -108,8 +108,9 @@ public final class LogReplayer {
                 flushIfOverBudget(log);
                 LogCodec.appendBatches(log, payload, nowMs);
             }
-            case MARKER ->
-                log.appendMarker(payload.readInt(), payload.isReadable() ? payload.readLong() : EpochMarker.UNKNOWN_ID);
+            case EPOCH_MARKER ->
+                log.appendEpochMarker(
+                        payload.readInt(), payload.isReadable() ? payload.readLong() : EpochMarker.UNKNOWN_ID);
             case TRUNCATE -> log.rollBackTo(LogCodec.decodePosition(payload));
             case START_OFFSET -> {
                 log.advanceStartOffset(payload.readLong(), payload.readLong());

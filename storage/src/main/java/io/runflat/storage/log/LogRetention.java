@@ -52,8 +52,8 @@ final class LogRetention {
     }
 
     /**
-     * Returns the end of the last extent that is followed by {@code retention.bytes}. The sum omits uncommitted batches,
-     * absent extents, and the extents that a peer or a due pass may compact further.
+     * Returns the end of the last extent that is followed by {@code retention.bytes}. The sum omits uncommitted
+     * batches, absent extents, and the extents that a peer or a due pass may compact further.
      */
     private long findEndBySize(RetentionTimes times) {
         LogConfig config = log.getConfig();

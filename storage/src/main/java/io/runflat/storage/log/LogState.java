@@ -115,14 +115,14 @@ public final class LogState {
         return sizeBytes + tail.measureBytes(offset, toOffset);
     }
 
-    void appendMarker(int epoch, long markerId) {
+    void appendEpochMarker(int epoch, long markerId) {
         checkState(
                 epoch > epochs.getEndEpoch(),
                 "Marker epoch is not above the end epoch: epoch=%s, endEpoch=%s",
                 epoch,
                 epochs.getEndEpoch());
         receivedHistory = null;
-        epochs.appendMarker(epoch, tail.getEndOffset(), markerId);
+        epochs.appendEpochMarker(epoch, tail.getEndOffset(), markerId);
     }
 
     TailChunk appendBatch(ByteBuf source, int index, int length, long nowMs) {
@@ -175,7 +175,7 @@ public final class LogState {
                 sourceEpoch);
         installReceivedHistory(start);
         appendHole(start.offset(), absentBytes, Long.MAX_VALUE);
-        long firstMarkerOffset = Objects.requireNonNull(epochs.findNextMarker(LogPosition.NO_EPOCH))
+        long firstMarkerOffset = Objects.requireNonNull(epochs.findNextEpochMarker(LogPosition.NO_EPOCH))
                 .offset();
         advanceStartOffset(Math.max(sourceStartOffset, firstMarkerOffset), firstMarkerOffset);
         return removeSegmentsBelowStart();
@@ -285,7 +285,7 @@ public final class LogState {
                 retainedOffset);
         generation++;
         removalCount++;
-        epochs.prependMarkers(source.markers());
+        epochs.prependEpochMarkers(source.markers());
         startOffset = source.startOffset();
         // Replay may have found a higher first batch, and deleted the segment before it.
         long holeEndOffset = Math.max(retainedOffset, firstBatchOffset);
@@ -371,7 +371,7 @@ public final class LogState {
     /** Replaces the epoch and producer histories, or throws before it changes anything. */
     private void installReceivedHistory(LogPosition start) {
         HistoryBuilder history = getReceivedHistory();
-        LogPosition lastMarker = history.getLastMarker();
+        LogPosition lastMarker = history.getLastEpochMarker();
         checkFormat(
                 lastMarker.epoch() <= start.epoch() && lastMarker.offset() <= start.offset(),
                 "Snapshot has an epoch marker after its start: lastMarker=%s, start=%s",
@@ -381,7 +381,7 @@ public final class LogState {
         history.removeBatchesFrom(start.offset());
         history.moveTo(epochs, producers);
         if (epochs.getEndEpoch() < start.epoch()) {
-            epochs.appendMarker(start.epoch(), start.offset(), EpochMarker.UNKNOWN_ID);
+            epochs.appendEpochMarker(start.epoch(), start.offset(), EpochMarker.UNKNOWN_ID);
         }
     }
 
@@ -402,6 +402,6 @@ public final class LogState {
     }
 
     HistoryImage captureHistory(long maxMarkerOffset, long nowMs) {
-        return new HistoryImage(epochs.listMarkers(maxMarkerOffset), producers.captureCommittedRows(nowMs));
+        return new HistoryImage(epochs.listEpochMarkers(maxMarkerOffset), producers.captureCommittedRows(nowMs));
     }
 }

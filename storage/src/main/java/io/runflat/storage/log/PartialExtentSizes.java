@@ -11,10 +11,13 @@ import java.util.Map;
 
 /**
  * Measures the extents of one log that are compacted or only a part of their segment, by reading each once. Neither the
- * segment's size nor its file positions give a lower bound of their batches without gaps. Owned by the shard's event loop.
+ * segment's size nor its file positions give a lower bound of their batches without gaps. Owned by the shard's event
+ * loop.
  */
 final class PartialExtentSizes {
-    /** {@code sizeBytes} is the size of the batches from the start of {@code extent} to {@code endOffset}, without gaps. */
+    /**
+     * {@code sizeBytes} is the size of the batches from the start of {@code extent} to {@code endOffset}, without gaps.
+     */
     private record Measurement(Extent extent, long endOffset, long sizeBytes) {}
 
     private final JournaledLog log;
@@ -37,7 +40,10 @@ final class PartialExtentSizes {
         measurementsByStartOffset.put(extent.startOffset(), new Measurement(extent, extent.endOffset(), sizeBytes));
     }
 
-    /** Returns a lower bound of the size of the held {@code extent}. It is exact once the reads that this call starts have ended. */
+    /**
+     * Returns a lower bound of the size of the held {@code extent}. It is exact once the reads that this call starts
+     * have ended.
+     */
     long measureMinBytes(Extent extent) {
         boolean omitsGaps =
                 log.getConfig().isCompacted() && extent.segment().compaction().isCompacted();

@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Reports the producer rows of one shard's logs to the {@link ProducerQuota}, and removes those of idle producers. Owned
- * by the shard's event loop.
+ * Reports the producer rows of one shard's logs to the {@link ProducerQuota}, and removes those of idle producers.
+ * Owned by the shard's event loop.
  */
 final class ProducerExpirer {
     /** Three times the longest default delivery timeout of the stock clients, so that retries are still recognized. */

@@ -17,7 +17,9 @@ public final class ProducerQuota {
     private final long retainedRowCount;
     private final Map<TopicId, Long> rowCounts = new HashMap<>();
 
-    /** Followers accept any producer. What a topic thus holds beyond its maximum does not count against other topics. */
+    /**
+     * Followers accept any producer. What a topic thus holds beyond its maximum does not count against other topics.
+     */
     private long chargedRowCount;
 
     public ProducerQuota(StorageConfig.Memory memory) {

@@ -8,8 +8,8 @@ import io.runflat.storage.segment.Extent;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the invariant of {@link CompactionState}, and finds the <i>stale</i> ranges: those that are not clean up to a peer's
- * purge offset. Owned by the shard's event loop.
+ * Keeps the invariant of {@link CompactionState}, and finds the <i>stale</i> ranges: those that are not clean up to a
+ * peer's purge offset. Owned by the shard's event loop.
  */
 final class PurgeGuard {
     private final JournaledLog log;

@@ -27,7 +27,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the operations of one {@link RangeWriter} on the background loop, one at a time. Owned by the shard's event loop. */
+/**
+ * Runs the operations of one {@link RangeWriter} on the background loop, one at a time. Owned by the shard's event
+ * loop.
+ */
 final class ReplacementWriter implements RangeWriter {
     /** Makes a synced file part of the log. */
     interface Publisher {
@@ -160,8 +163,8 @@ final class ReplacementWriter implements RangeWriter {
     }
 
     /**
-     * Compaction frees space, and the repair of a corrupt or stale range replaces a copy that the directory already counted. A
-     * backfill can wait.
+     * Compaction frees space, and the repair of a corrupt or stale range replaces a copy that the directory already
+     * counted. A backfill can wait.
      */
     private boolean mayUseReserve() {
         long offset = Math.max(segment.baseOffset(), state.getFirstBatchOffset());
@@ -177,7 +180,10 @@ final class ReplacementWriter implements RangeWriter {
         return workClass == WorkClass.NEEDED_COMPACTION && extent != null ? extent.segment() : null;
     }
 
-    /** Returns the segment whose suffix compaction replaces, or null. Only its truncation returns the space of the output. */
+    /**
+     * Returns the segment whose suffix compaction replaces, or null. Only its truncation returns the space of the
+     * output.
+     */
     private @Nullable Segment findSegmentToTruncate() {
         long offset = segment.baseOffset();
         Extent extent = state.extents.findExtent(offset);
@@ -189,8 +195,8 @@ final class ReplacementWriter implements RangeWriter {
     }
 
     /**
-     * Runs on the background loop. The other half of the reserve stays for flushes and checkpoints. If {@code input} is in
-     * shared files, its space is freed only after the copies of older segments, so the space for those stays too.
+     * Runs on the background loop. The other half of the reserve stays for flushes and checkpoints. If {@code input} is
+     * in shared files, its space is freed only after the copies of older segments, so the space for those stays too.
      */
     private boolean fitsIntoReserve(int sizeBytes, @Nullable Segment input) throws IOException {
         services.segmentFiles().deleteQueuedFiles();
@@ -210,7 +216,10 @@ final class ReplacementWriter implements RangeWriter {
         return remainingBytes >= copyBytes;
     }
 
-    /** {@code callback} receives null if the disk is full or the result is no longer needed. Then the next operation starts. */
+    /**
+     * {@code callback} receives null if the disk is full or the result is no longer needed. Then the next operation
+     * starts.
+     */
     private <T> void runFileOperation(int sizeBytes, FileOperation<T> operation, Consumer<@Nullable T> callback) {
         Consumer<@Nullable T> completion = result -> loop.execute(() -> {
             callback.accept(result);

@@ -6,8 +6,9 @@ import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Paces the scrub of one shard. The shards share the directory's configured rate. Whenever that would delay a read more than
- * the rate that completes a pass within the retention of its logs, a shard uses the latter. Owned by the shard's event loop.
+ * Paces the scrub of one shard. The shards share the directory's configured rate. Whenever that would delay a read more
+ * than the rate that completes a pass within the retention of its logs, a shard uses the latter. Owned by the shard's
+ * event loop.
  */
 final class ScrubPacer {
     private static final long UPDATE_INTERVAL_MS = 10_000;

@@ -3,7 +3,7 @@ package io.runflat.storage.log;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.storage.WorkClass;
-import io.runflat.storage.io.DirectoryStatus;
+import io.runflat.storage.io.DirectoryIoStatus;
 import io.runflat.storage.segment.Extent;
 import io.runflat.storage.segment.IndexEntry;
 import io.runflat.storage.segment.ReadResult;
@@ -17,9 +17,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Verifies the segments and indexes of one shard in the background. A pass
- * visits each log once, the least recently scrubbed first, so a restart continues where the last process stopped. Owned by
- * the shard's event loop.
+ * Verifies the segments and indexes of one shard in the background. A pass visits each log once, the least recently
+ * scrubbed first, so a restart continues where the last process stopped. Owned by the shard's event loop.
  */
 final class Scrubber {
     /** The progress that a crash may lose. */
@@ -29,7 +28,7 @@ final class Scrubber {
 
     private final ShardResources shard;
     private final Collection<WalBackedLog> logs;
-    private final DirectoryStatus status;
+    private final DirectoryIoStatus status;
     private final ScrubPacer pacer;
     private final SequencedSet<WalBackedLog> remainingLogs = new LinkedHashSet<>();
     /** Logs that this pass resumed in the middle. It visits them again, since their start predates the restart. */

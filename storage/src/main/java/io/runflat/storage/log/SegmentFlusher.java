@@ -172,7 +172,10 @@ final class SegmentFlusher {
         }
     }
 
-    /** A flush writes one segment, so tiny segments grow with the backlog, which would otherwise fill the directory's memory. */
+    /**
+     * A flush writes one segment, so tiny segments grow with the backlog, which would otherwise fill the directory's
+     * memory.
+     */
     private long getSegmentLimitBytes(JournaledLog log) {
         long backlogShareBytes = log.state.tail.getFlushableBytes() / MAX_BACKLOG_SEGMENT_COUNT;
         return Math.max(

@@ -13,7 +13,7 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.StorageConfig;
 import io.runflat.storage.WorkClass;
 import io.runflat.storage.io.DelayProbe;
-import io.runflat.storage.io.DirectoryStatus;
+import io.runflat.storage.io.DirectoryIoStatus;
 import io.runflat.storage.memory.ShardMemory;
 import io.runflat.storage.wal.WalSubmitter;
 import java.util.Collection;
@@ -43,7 +43,7 @@ public final class ShardLogStore implements LogStore {
     private final ShardResources shard;
     private final DamagePublisher damagePublisher = new DamagePublisher();
 
-    private final DirectoryStatus status;
+    private final DirectoryIoStatus status;
     private final DelayProbe delayProbe;
     private final Map<PartitionId, WalBackedLog> logs = new LinkedHashMap<>();
 

@@ -15,8 +15,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lookup by timestamp. Extents and chunks know a bound for their timestamps, so it normally reads one of them. It fails
- * if the answer could be in offsets that the log does not hold. Runs on the shard's event loop.
+ * One lookup by timestamp. Extents and chunks know a bound for their timestamps, so it normally reads one of them. It
+ * fails if the response could be in offsets that the log does not hold. Runs on the shard's event loop.
  */
 final class TimestampSearch {
     private final JournaledLog log;

@@ -124,18 +124,18 @@ final class WalBackedLog implements PartitionLog {
     }
 
     @Override
-    public long findMarkerId(int epoch) {
-        return state.epochs.findMarkerId(epoch);
+    public long findEpochMarkerId(int epoch) {
+        return state.epochs.findEpochMarkerId(epoch);
     }
 
     @Override
-    public @Nullable EpochMarker findConflictingMarker(List<EpochMarker> peerMarkers) {
-        return state.epochs.findConflictingMarker(peerMarkers);
+    public @Nullable EpochMarker findConflictingEpochMarker(List<EpochMarker> peerMarkers) {
+        return state.epochs.findConflictingEpochMarker(peerMarkers);
     }
 
     @Override
-    public List<EpochMarker> listMarkers(OffsetRange range) {
-        return state.epochs.listMarkers(range);
+    public List<EpochMarker> listEpochMarkers(OffsetRange range) {
+        return state.epochs.listEpochMarkers(range);
     }
 
     @Override
@@ -157,11 +157,11 @@ final class WalBackedLog implements PartitionLog {
     }
 
     @Override
-    public void appendMarker(int epoch, long markerId) {
+    public void appendEpochMarker(int epoch, long markerId) {
         if (!core.isClosed()) {
-            state.appendMarker(epoch, markerId);
+            state.appendEpochMarker(epoch, markerId);
             journal.logMutation(
-                    EntryHeader.Type.MARKER,
+                    EntryHeader.Type.EPOCH_MARKER,
                     Unpooled.buffer(Integer.BYTES + Long.BYTES).writeInt(epoch).writeLong(markerId));
         }
     }
@@ -244,7 +244,7 @@ final class WalBackedLog implements PartitionLog {
                 getStartOffset(),
                 state.getFirstBatchOffset(),
                 Math.min(ranges.findFirstAbsentOffset(), getEndOffset()),
-                state.epochs.listMarkers(Long.MAX_VALUE));
+                state.epochs.listEpochMarkers(Long.MAX_VALUE));
     }
 
     @Override

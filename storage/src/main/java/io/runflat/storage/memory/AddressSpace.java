@@ -7,8 +7,9 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
 /**
- * Hands out addresses that were never used, and faults in their pages on another thread before they are needed. The tail cache
- * only grows until it reaches its budget, and a first write on an event loop costs 2 to 14 microseconds per page. Thread-safe.
+ * Hands out addresses that were never used, and faults in their pages on another thread before they are needed. The
+ * tail cache only grows until it reaches its budget, and a first write on an event loop costs 2 to 14 microseconds per
+ * page. Thread-safe.
  */
 final class AddressSpace {
     private static final int REGION_BYTES = 256 << 20;

@@ -4,8 +4,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chunks in insertion order, linked through their own fields, so a chunk is in at most one list. A hash set of this size would
- * lengthen each garbage collection. Owned by the shard's event loop.
+ * Chunks in insertion order, linked through their own fields, so a chunk is in at most one list. A hash set of this
+ * size would lengthen each garbage collection. Owned by the shard's event loop.
  */
 final class ChunkList {
     private @Nullable TailChunk first;

@@ -8,10 +8,11 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest batches of one log, as chunks that are consecutive except where the log has skipped offsets. Owned by the shard's event loop.
+ * The newest batches of one log, as chunks that are consecutive except where the log has skipped offsets. Owned by the
+ * shard's event loop.
  *
- * <p>Invariant: {@code firstOffset <= flushedOffset <= committedOffset <= endOffset}. The tail holds one pin on each chunk
- * that ends above the flushed offset.
+ * <p>Invariant: {@code firstOffset <= flushedOffset <= committedOffset <= endOffset}. The tail holds one pin on each
+ * chunk that ends above the flushed offset.
  */
 public final class LogTail {
     private final ShardMemory memory;

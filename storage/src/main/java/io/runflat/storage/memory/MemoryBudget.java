@@ -12,7 +12,10 @@ public final class MemoryBudget {
     private final int shardCount;
     private final AtomicLong pinnedBytes = new AtomicLong();
 
-    /** The part of {@link #pinnedBytes} that leaders have taken from the reserve, and that {@link #hasCapacity} excludes. */
+    /**
+     * The part of {@link #pinnedBytes} that leaders have taken from the reserve, and that {@link #hasCapacity}
+     * excludes.
+     */
     private final AtomicLong leaderReserveBytes = new AtomicLong();
 
     public MemoryBudget(StorageConfig.Memory config, ByteBufAllocator allocator, int shardCount) {
@@ -33,7 +36,7 @@ public final class MemoryBudget {
         return pinnedBytes.get();
     }
 
-    /** A batch above half of the limit needs only that half to be free, so no batch is refused forever. */
+    /** A batch above half of the limit needs only that half to be free, so no batch is rejected forever. */
     public boolean hasCapacity(int sizeBytes) {
         long limitBytes = config.getPinnedLimitBytes();
         return pinnedBytes.get() - leaderReserveBytes.get() + Math.min(sizeBytes, limitBytes / 2) <= limitBytes;
@@ -45,8 +48,8 @@ public final class MemoryBudget {
     }
 
     /**
-     * Attributes the memory above the pinned limit to the leaders' reserve. Half of the memory that is released later repays it,
-     * so the other appends continue at half of the disk's rate.
+     * Attributes the memory above the pinned limit to the leaders' reserve. Half of the memory that is released later
+     * repays it, so the other appends continue at half of the disk's rate.
      */
     public void chargeLeaderReserve() {
         leaderReserveBytes.accumulateAndGet(pinnedBytes.get() - config.getPinnedLimitBytes(), Math::max);

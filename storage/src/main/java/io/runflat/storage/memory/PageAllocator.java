@@ -20,9 +20,9 @@ import org.agrona.BitUtil;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * Allocates log buffers, which do not grow, so that the resident memory is the live buffers plus a bounded spare. Each block
- * size has its own addresses. A free block stays resident for reuse until the spare is exceeded, and then the kernel gets its
- * pages back. Fragmentation therefore costs only address space. Thread-safe.
+ * Allocates log buffers, which do not grow, so that the resident memory is the live buffers plus a bounded spare. Each
+ * block size has its own addresses. A free block stays resident for reuse until the spare is exceeded, and then the
+ * kernel gets its pages back. Fragmentation therefore costs only address space. Thread-safe.
  */
 public final class PageAllocator extends AbstractByteBufAllocator
         implements ByteBufAllocatorMetricProvider, ByteBufAllocatorMetric {
@@ -46,9 +46,10 @@ public final class PageAllocator extends AbstractByteBufAllocator
     }
 
     /**
-     * Returns Netty's pool, whose fragmentation has no bound, unless this is Linux with Netty's fast memory access. While the
-     * buffers first grow, {@code populator} faults in up to {@code retainedBytes} ahead of them. No page is returned while less
-     * than that is resident, because a second page fault would cost more than the rest of an append.
+     * Returns Netty's pool, whose fragmentation has no bound, unless this is Linux with Netty's fast memory access.
+     * While the buffers first grow, {@code populator} faults in up to {@code retainedBytes} ahead of them. No page is
+     * returned while less than that is resident, because a second page fault would cost more than the rest of an
+     * append.
      */
     public static ByteBufAllocator createAllocator(long maxSpareBytes, long retainedBytes, EventLoop populator) {
         return System.getProperty("os.name").equals("Linux") && PlatformDependent.hasUnsafe()

@@ -48,8 +48,8 @@ public final class ShardMemory {
     }
 
     /**
-     * Returns whether the shard's uncommitted data is above {@code limitBytes}, and a log with {@code logBytes} of it is above
-     * an equal share. Logs that cannot commit therefore do not stop the others.
+     * Returns whether the shard's uncommitted data is above {@code limitBytes}, and a log with {@code logBytes} of it
+     * is above an equal share. Logs that cannot commit therefore do not stop the others.
      */
     public boolean exceedsUncommittedShare(long logBytes, long limitBytes) {
         return uncommittedBytes > limitBytes && logBytes > limitBytes / uncommittedLogCount;

@@ -3,8 +3,8 @@ package io.runflat.storage.memory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A chunk in a log's tail. It is pinned while part of it is not in a segment or an I/O operation refers to it. After that
- * it is cached, and it is never pinned again.
+ * A chunk in a log's tail. It is pinned while part of it is not in a segment or an I/O operation refers to it. After
+ * that it is cached, and it is never pinned again.
  */
 public final class TailChunk {
     final Chunk chunk;

@@ -10,8 +10,8 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts a compressed block: consecutive whole batches of one leader epoch, as one zstd frame. Nothing in a block depends on
- * its file or position, so another replica can verify and store it without decompressing it.
+ * Starts a compressed block: consecutive whole batches of one leader epoch, as one zstd frame. Nothing in a block
+ * depends on its file or position, so another replica can verify and store it without decompressing it.
  *
  * @param batchBytes the size of the batches
  * @param payloadBytes the size of the frame, which follows the header
@@ -73,8 +73,10 @@ record BlockHeader(
         return SIZE + payloadBytes;
     }
 
-    /** Returns whether the block at {@code index} ends by {@code endIndex}, is intact and matches {@code epochs}.
-     * A rollback may have given other epochs to the offsets from {@code limitOffset} on. */
+    /**
+     * Returns whether the block at {@code index} ends by {@code endIndex}, is intact and matches {@code epochs}. A
+     * rollback may have given other epochs to the offsets from {@code limitOffset} on.
+     */
     boolean isExpectedBlock(ByteBuf buffer, int index, int endIndex, EpochHistory epochs, long limitOffset) {
         // The history has no epoch for batches below the start of the log, which are skipped but never served.
         int epoch = epochs.findEpochOfOffset(Math.min(endOffset, limitOffset) - 1);

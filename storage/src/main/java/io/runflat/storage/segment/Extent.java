@@ -11,8 +11,8 @@ import io.runflat.storage.file.FormatVersion;
  * The offsets of a log that one segment provides. They are fewer than the segment has once some were replaced. If the
  * segment has no file, the offsets are absent or lost.
  *
- * @param firstEntry a boundary in the file at or below {@code startOffset}. Scans start no earlier, so corruption in the
- *     replaced offsets cannot hide this extent even if the index is lost
+ * @param firstEntry a boundary in the file at or below {@code startOffset}. Scans start no earlier, so corruption in
+ *     the replaced offsets cannot hide this extent even if the index is lost
  */
 public record Extent(Segment segment, long startOffset, long endOffset, IndexEntry firstEntry) {
     public static Extent coverSegment(Segment segment) {

@@ -155,7 +155,10 @@ final class ExtentQueries {
         }
     }
 
-    /** A query is paced and allocated by its requested size, so data that is less dense than the mean must not leave it nearly empty. */
+    /**
+     * A query is paced and allocated by its requested size, so data that is less dense than the mean must not leave it
+     * nearly empty.
+     */
     private boolean allowsFurtherRead(int sizeBytes, int capacityBytes) {
         return segment.isDense() && sizeBytes < capacityBytes / 2;
     }

@@ -6,8 +6,8 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A batch boundary in a segment. Slot {@code k} of an index file holds the first batch end at or after position {@code k}
- * times the index interval; slot 0 holds the file header.
+ * A batch boundary in a segment. Slot {@code k} of an index file holds the first batch end at or after position
+ * {@code k} times the index interval; slot 0 holds the file header.
  *
  * @param maxTimestampMs the highest timestamp in the segment before the boundary
  */

@@ -19,7 +19,9 @@ final class ReadBuffer {
         return loop;
     }
 
-    /** A second buffer, so that reading a referenced batch or decompressing a block preserves the window of its segment. */
+    /**
+     * A second buffer, so that reading a referenced batch or decompressing a block preserves the window of its segment.
+     */
     ReadBuffer getBatchBuffer() {
         if (batchBuffer == null) {
             batchBuffer = new ReadBuffer(loop);

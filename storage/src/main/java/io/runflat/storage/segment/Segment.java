@@ -16,7 +16,8 @@ import java.util.OptionalLong;
 
 /**
  * An immutable description of a prefix of a segment file. The file holds a header and then runs of batches,
- * {@link BlockHeader compressed blocks} and {@link BatchReference references}; each run is padded to a block boundary, so that no append rewrites a block.
+ * {@link BlockHeader compressed blocks} and {@link BatchReference references}; each run is padded to a block boundary,
+ * so that no append rewrites a block.
  *
  * @param id never reused, and the salt of the index checksums
  * @param endPosition the file position after the last batch, or 0 if there is no file
@@ -25,7 +26,8 @@ import java.util.OptionalLong;
  * @param writeTimeMs an upper bound, by the {@link ClusterClock}, of the time at which the last batch was committed
  * @param firstSharedIndex the oldest shared file that a reference names, if {@code sharedBytes} is positive
  * @param sharedBytes the size of the batches in shared files, each rounded up to a block
- * @param hasTrailers whether a {@link Trailer} follows each plain batch and compressed block, as from format version 3 on
+ * @param hasTrailers whether a {@link Trailer} follows each plain batch and compressed block, as from format version 3
+ *     on
  */
 public record Segment(
         PartitionId partitionId,

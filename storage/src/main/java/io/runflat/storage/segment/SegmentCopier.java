@@ -14,9 +14,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /**
- * Collects garbage in shared files, which arises when their logs have different retention. It copies the referenced batches
- * of the oldest segment into that segment's copy file. The references already contain their positions there, so neither
- * the segment nor its log changes. Owned by the background loop.
+ * Collects garbage in shared files, which arises when their logs have different retention. It copies the referenced
+ * batches of the oldest segment into that segment's copy file. The references already contain their positions there, so
+ * neither the segment nor its log changes. Owned by the background loop.
  */
 public final class SegmentCopier {
     /** Leader epochs are verified when the copy is read. */

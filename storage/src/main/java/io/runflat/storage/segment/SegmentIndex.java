@@ -50,7 +50,10 @@ final class SegmentIndex {
         return new SegmentIndex(segment, slots, slots.capacity() / IndexEntry.SIZE);
     }
 
-    /** Returns the last entry that satisfies {@code condition}, which holds for a prefix, but none below {@code firstEntry}. */
+    /**
+     * Returns the last entry that satisfies {@code condition}, which holds for a prefix, but none below
+     * {@code firstEntry}.
+     */
     IndexEntry findLastEntry(IndexEntry firstEntry, Predicate<IndexEntry> condition) {
         IndexEntry result = firstEntry;
         int low = 1;
@@ -74,8 +77,8 @@ final class SegmentIndex {
     }
 
     /**
-     * Returns the lowest known boundary above {@code offset}, at the latest the segment's end. A repair of format version 1 moved
-     * batches, so a slot that was rebuilt afterwards can be above the next one.
+     * Returns the lowest known boundary above {@code offset}, at the latest the segment's end. A repair of format
+     * version 1 moved batches, so a slot that was rebuilt afterwards can be above the next one.
      */
     IndexEntry findEntryAbove(long offset) {
         IndexEntry result = new IndexEntry(segment.endOffset(), segment.endPosition(), segment.maxTimestampMs());

@@ -17,8 +17,8 @@ public sealed interface SegmentQuery {
     record ReadStored(long offset, long positionHint, int sizeBytes) implements SegmentQuery {}
 
     /**
-     * Checks the batches from the one that contains {@code fromOffset}, until it reaches {@code toOffset} or has read about
-     * {@code sizeBytes}. It continues after corruption.
+     * Checks the batches from the one that contains {@code fromOffset}, until it reaches {@code toOffset} or has read
+     * about {@code sizeBytes}. It continues after corruption.
      *
      * @param startHint where the previous check ended, which saves the index lookup
      */

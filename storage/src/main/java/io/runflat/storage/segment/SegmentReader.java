@@ -64,8 +64,8 @@ public final class SegmentReader {
     }
 
     /**
-     * Verifies the batches from the one that contains {@code fromOffset}, on the calling thread and without pacing. Only
-     * for a directory that is not in use. Returns false if the visitor has ended the scan.
+     * Verifies the batches from the one that contains {@code fromOffset}, on the calling thread and without pacing.
+     * Only for a directory that is not in use. Returns false if the visitor has ended the scan.
      */
     public boolean scanExtent(Extent extent, EpochHistory epochs, long fromOffset, BatchVisitor visitor)
             throws IOException {

@@ -17,11 +17,12 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Iterates over the batches, references and compressed blocks of an extent, and verifies every byte. The batch checksum omits three fields: the base offset
- * must continue the previous batch, the leader epoch must match the epoch history, and a wrong length fails the checksum.
- * A {@link Trailer} shows that the bytes were written for this segment. In a segment without trailers, the index {@link #verifyInterval does}.
- * A missing, short or foreign file looks like corruption. Only {@link #loadBatch} reads a referenced batch or decompresses a block.
- * The "current batch" of a block is all of its batches.
+ * Iterates over the batches, references and compressed blocks of an extent, and verifies every byte. The batch checksum
+ * omits three fields: the base offset must continue the previous batch, the leader epoch must match the epoch history,
+ * and a wrong length fails the checksum. A {@link Trailer} shows that the bytes were written for this segment. In a
+ * segment without trailers, the index {@link #verifyInterval does}. A missing, short or foreign file looks like
+ * corruption. Only {@link #loadBatch} reads a referenced batch or decompresses a block. The "current batch" of a block
+ * is all of its batches.
  */
 final class SegmentScanner implements Closeable {
     /** The first read of a segment with references assumes its mean density. Copied batches need larger reads. */
@@ -69,7 +70,10 @@ final class SegmentScanner implements Closeable {
         this.file = openIfPresent(context, segment);
     }
 
-    /** A small part of the file describes {@code readBytes} of batches. With references, the constant term shortens seeks. */
+    /**
+     * A small part of the file describes {@code readBytes} of batches. With references, the constant term shortens
+     * seeks.
+     */
     private static int scaleReadBytes(Segment segment, int readBytes) {
         if (!segment.hasReferences()) {
             return segment.isDense()
@@ -117,8 +121,8 @@ final class SegmentScanner implements Closeable {
     }
 
     /**
-     * Passes to {@code handler} those loaded batches that end above {@code fromOffset} and belong to the extent. Returns
-     * false if the handler has ended the iteration.
+     * Passes to {@code handler} those loaded batches that end above {@code fromOffset} and belong to the extent.
+     * Returns false if the handler has ended the iteration.
      */
     boolean visitBatches(long fromOffset, RecordBatches.BatchHandler handler) {
         return RecordBatches.visitBatches(
@@ -210,8 +214,8 @@ final class SegmentScanner implements Closeable {
     }
 
     /**
-     * Verifies all batches between the index entries around the next offset. Blocks of another segment cut a batch at one of
-     * their ends, or change the highest timestamp, which the entries record under the segment's ID.
+     * Verifies all batches between the index entries around the next offset. Blocks of another segment cut a batch at
+     * one of their ends, or change the highest timestamp, which the entries record under the segment's ID.
      */
     private boolean verifyInterval(boolean allowRead) throws IOException {
         if (verifiedInterval.containsOffset(nextOffset)) {

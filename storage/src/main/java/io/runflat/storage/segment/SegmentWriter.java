@@ -23,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Appends to segment files, idempotently. A flush is not synced, because the WAL covers it until the next checkpoint. A copy
- * is synced before it replaces a range. Owned by the background loop.
+ * Appends to segment files, idempotently. A flush is not synced, because the WAL covers it until the next checkpoint. A
+ * copy is synced before it replaces a range. Owned by the background loop.
  */
 public final class SegmentWriter {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentWriter.class);
@@ -43,7 +43,10 @@ public final class SegmentWriter {
         this.readBuffer = new ReadBuffer(context.background().getLoop());
     }
 
-    /** Returns the description of {@code segment} with {@code runs} appended, by reference where {@code locations} allow. */
+    /**
+     * Returns the description of {@code segment} with {@code runs} appended, by reference where {@code locations}
+     * allow.
+     */
     public Segment appendRuns(Segment segment, List<BatchRun> runs, List<BatchLocation> locations, boolean compresses)
             throws IOException {
         SegmentAppend append =
@@ -61,8 +64,9 @@ public final class SegmentWriter {
     }
 
     /**
-     * Appends the longest prefix of {@code data} that continues {@code segment}, matches {@code epochs} and ends by {@code
-     * limitOffset}. Blocks are stored as they are. May modify {@code data}. The caller paces the write, so it does not delay flushes.
+     * Appends the longest prefix of {@code data} that continues {@code segment}, matches {@code epochs} and ends by
+     * {@code limitOffset}. Blocks are stored as they are. May modify {@code data}. The caller paces the write, so it
+     * does not delay flushes.
      */
     public Segment appendCopy(Segment segment, ByteBuf data, long limitOffset, EpochHistory epochs) throws IOException {
         int length = measureValidPrefix(data, segment.endOffset(), limitOffset, epochs);
@@ -129,7 +133,10 @@ public final class SegmentWriter {
         }
     }
 
-    /** Returns the length of the prefix that {@link #appendCopy} accepts. Clips a gap batch at {@code limitOffset} in place. */
+    /**
+     * Returns the length of the prefix that {@link #appendCopy} accepts. Clips a gap batch at {@code limitOffset} in
+     * place.
+     */
     public static int measureValidPrefix(ByteBuf data, long startOffset, long limitOffset, EpochHistory epochs) {
         int index = 0;
         long offset = startOffset;
@@ -198,7 +205,7 @@ public final class SegmentWriter {
         }
     }
 
-    /** Runs {@code query} and writes the missing slots that it passes.  */
+    /** Runs {@code query} and writes the missing slots that it passes. */
     public ReadResult.Verified rebuildIndex(Extent extent, EpochHistory epochs, SegmentQuery.Verify query)
             throws IOException {
         Segment segment = extent.segment();

@@ -11,8 +11,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes shared files in index order, once neither replay nor a segment needs them. It keeps no state per file: a segment
- * holds all files from the first one that it refers to. Owned by the background loop.
+ * Deletes shared files in index order, once neither replay nor a segment needs them. It keeps no state per file: a
+ * segment holds all files from the first one that it refers to. Owned by the background loop.
  */
 public final class SharedFiles {
     private static final Comparator<Segment> BY_FIRST_FILE =
@@ -60,8 +60,8 @@ public final class SharedFiles {
     }
 
     /**
-     * Returns the free space that copying the segments in order needs at its peak. If that much is free, it
-     * remains so after each copy and deletion.
+     * Returns the free space that copying the segments in order needs at its peak. If that much is free, it remains so
+     * after each copy and deletion.
      */
     public long computePeakCopyBytes() {
         long copiedBytes = 0;
@@ -103,7 +103,9 @@ public final class SharedFiles {
         referencedBytes -= removed == null ? 0 : removed.sharedBytes();
     }
 
-    /** Returns the segment that holds the oldest file, if there is too much garbage and it can get no more references. */
+    /**
+     * Returns the segment that holds the oldest file, if there is too much garbage and it can get no more references.
+     */
     @Nullable
     Segment findSegmentToCopy() {
         long retainedBytes =

@@ -1,8 +1,8 @@
 package io.runflat.storage.wal;
 
 /**
- * Where the WAL stored one large batch. It stays unknown unless the batch becomes durable, in one piece, in a shared file.
- * The WAL loop sets it once, and any thread may read it.
+ * Where the WAL stored one large batch. It stays unknown unless the batch becomes durable, in one piece, in a shared
+ * file. The WAL loop sets it once, and any thread may read it.
  */
 public final class BatchLocation {
     public static final int NO_FILE = -1;

@@ -1,23 +1,24 @@
 package io.runflat.storage.wal;
 
 import io.runflat.common.Clock;
-import io.runflat.common.RelapseBackoff;
+import io.runflat.common.FlappingBackoff;
 import io.runflat.storage.file.CompressionBackoff;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides when a directory compresses. It skips frames while data does not compress. It suspends the compression of frames and
- * segments while the CPU, and not the disk, limits the write rate. Owned by the WAL loop, except where noted.
+ * Decides when a directory compresses. It skips frames while data does not compress. It suspends the compression of
+ * frames and segments while the CPU, and not the disk, limits the write rate. Owned by the WAL loop, except where
+ * noted.
  */
 final class CompressionPolicy {
     private static final int MAX_SKIPPED_FRAMES = 31;
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** A slow disk gets no uncompressed data for this long. A rate cap causes relapses, which lengthen the period. */
+    /** A slow disk gets no uncompressed data for this long. A rate cap causes flapping, which lengthen the period. */
     private static final long DISK_LIMIT_MS = 200;
 
     private static final int MAX_DISK_LIMIT_FACTOR = 128;
-    private static final long RELAPSE_WINDOW_MS = 2_000;
+    private static final long FLAPPING_WINDOW_MS = 2_000;
 
     /** The highest usage of the process's cores, and the highest share of the WAL thread's time for compression. */
     private static final double MAX_CPU_USAGE = 0.9;
@@ -47,7 +48,7 @@ final class CompressionPolicy {
     /** From the last window that compressed a frame. */
     private double cpuNanosPerByte;
 
-    private final RelapseBackoff diskBackoff = new RelapseBackoff(MAX_DISK_LIMIT_FACTOR, RELAPSE_WINDOW_MS);
+    private final FlappingBackoff diskBackoff = new FlappingBackoff(MAX_DISK_LIMIT_FACTOR, FLAPPING_WINDOW_MS);
     private long diskLimitEndMs;
     private volatile long suspensionEndNanos;
 

@@ -22,14 +22,16 @@ public record EntryHeader(Type type, long logId, long version, long committedOff
         BARRIER,
         CREATE,
         BATCHES,
-        MARKER,
+        EPOCH_MARKER,
         TRUNCATE,
         START_OFFSET,
         RESET,
         DELETE,
         /** Replaces the log's damaged ranges and scrub progress. */
         INTEGRITY,
-        /** Adds to the history that the next reset installs. In format version 1, the reset entry contains the history. */
+        /**
+         * Adds to the history that the next reset installs. In format version 1, the reset entry contains the history.
+         */
         SNAPSHOT_PIECE,
         /** Installs the received history and leaves the offsets up to its start absent. */
         SKIP,

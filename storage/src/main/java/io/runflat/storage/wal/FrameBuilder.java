@@ -107,8 +107,8 @@ final class FrameBuilder {
     }
 
     /**
-     * The result must save a block. No segment can refer to the large batches of a compressed frame, so it must also pay for
-     * their second write, which is assumed to compress as well as the first.
+     * The result must save a block. No segment can refer to the large batches of a compressed frame, so it must also
+     * pay for their second write, which is assumed to compress as well as the first.
      */
     private boolean compressFrame() {
         int entryBytes = getEntryBytes();

@@ -6,9 +6,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file of WAL frames. A recycled file is pre-written, and its name contains its size. A shared file is sparse, is written
- * once and then stays as long as segments refer to it; a trailer block follows its frames. Either way, recovery notices a
- * truncated file.
+ * A file of WAL frames. A recycled file is pre-written, and its name contains its size. A shared file is sparse, is
+ * written once and then stays as long as segments refer to it; a trailer block follows its frames. Either way, recovery
+ * notices a truncated file.
  *
  * @param index counts each kind separately; shared files are used in this order
  * @param sizeBytes the space for frames

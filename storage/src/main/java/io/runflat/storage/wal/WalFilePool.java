@@ -93,7 +93,9 @@ public final class WalFilePool {
         }
     }
 
-    /** Returns null and runs {@code onAvailable} later if no file is free. {@code onAvailable} must only submit a task. */
+    /**
+     * Returns null and runs {@code onAvailable} later if no file is free. {@code onAvailable} must only submit a task.
+     */
     synchronized @Nullable WalFile takeFile(boolean prefersShared, Runnable onAvailable) {
         writerPrefersShared = prefersShared;
         Deque<WalFile> source = prefersShared && !spareSharedFiles.isEmpty() ? spareSharedFiles : freeFiles;

@@ -14,12 +14,12 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries that wait for a frame. They leave in arrival order unless there is a backlog. Then half of the bytes leave by
- * self-clocked fair queueing between the logs, so a log with little data does not wait for the others. The other half keeps
- * the arrival order, which bounds the wait of any entry.
+ * The entries that wait for a frame. They leave in arrival order unless there is a backlog. Then half of the bytes
+ * leave by self-clocked fair queueing between the logs, so a log with little data does not wait for the others. The
+ * other half keeps the arrival order, which bounds the wait of any entry.
  *
- * <p>In both orders, an entry follows the earlier entries of its log. A barrier, a creation or a deletion follows all earlier
- * entries. Owned by the WAL loop, except that any shard may enqueue.
+ * <p>In both orders, an entry follows the earlier entries of its log. A barrier, a creation or a deletion follows all
+ * earlier entries. Owned by the WAL loop, except that any shard may enqueue.
  */
 final class WalQueue {
     /** @param finishTag the virtual time, in bytes per log, at which fair queueing completes {@code entry} */

@@ -3,13 +3,16 @@ package io.runflat.storage.wal;
 import java.util.function.LongSupplier;
 
 /**
- * The rate at which the WAL's remaining space outlasts a checkpoint. On an overloaded disk, an unlimited WAL takes the bandwidth
- * that the checkpoint needs, fills up, and then commits nothing until the checkpoint ends. Thread-safe.
+ * The rate at which the WAL's remaining space outlasts a checkpoint. On an overloaded disk, an unlimited WAL takes the
+ * bandwidth that the checkpoint needs, fills up, and then commits nothing until the checkpoint ends. Thread-safe.
  *
- * <p>Durations exclude the pauses between paced writes. Those show that the disk has time to spare, and they grow when the WAL slows.
+ * <p>Durations exclude the pauses between paced writes. Those show that the disk has time to spare, and they grow when
+ * the WAL slows.
  */
 public final class WalRateLimit {
-    /** The space must last this many times the duration of the previous or the running checkpoint, whichever is longer. */
+    /**
+     * The space must last this many times the duration of the previous or the running checkpoint, whichever is longer.
+     */
     private static final int DURATION_FACTOR = 2;
 
     private static final double NANOS_PER_SECOND = 1e9;
@@ -41,7 +44,10 @@ public final class WalRateLimit {
         return bytesPerSecond;
     }
 
-    /** Recomputes the rate. Returns whether the WAL is held to it: during a checkpoint, with less than half of its space left. */
+    /**
+     * Recomputes the rate. Returns whether the WAL is held to it: during a checkpoint, with less than half of its space
+     * left.
+     */
     synchronized boolean updateRate(long remainingBytes) {
         long runningNanos = checkpointRunning ? unpacedNanos.getAsLong() - checkpointStartNanos : 0;
         long durationNanos = Math.max(1, Math.max(previousDurationNanos, runningNanos));

@@ -82,8 +82,8 @@ public final class WalRecovery {
     }
 
     /**
-     * Returns false if the file may be truncated or overwritten. With a damaged trailer, the configured size and an intact
-     * first header are the evidence against that.
+     * Returns false if the file may be truncated or overwritten. With a damaged trailer, the configured size and an
+     * intact first header are the evidence against that.
      */
     private boolean loadSharedFile(FileHandle handle, int index) throws IOException {
         long trailerPosition = Blocks.alignDown(handle.getSize()) - BLOCK_SIZE;
@@ -114,7 +114,9 @@ public final class WalRecovery {
                 firstSequences.keySet().stream().filter(file -> !file.shared()).count();
     }
 
-    /** After the replay. The write that replaced a trailer may also have replaced the frames between the cursor and it. */
+    /**
+     * After the replay. The write that replaced a trailer may also have replaced the frames between the cursor and it.
+     */
     public boolean hasLostFile() {
         return sharedFileLost
                 || !unusableFiles.isEmpty()
@@ -177,7 +179,8 @@ public final class WalRecovery {
      * Retires the shared files, and continues above every sequence that any file can contain. A checkpoint must follow.
      *
      * @param firstNeededSequence the start of replay, or 1 if it is not known
-     * @return the unusable files, and the recycled files that may have frames from that sequence on. They are not reused
+     * @return the unusable files, and the recycled files that may have frames from that sequence on. They are not
+     *     reused
      */
     public List<Path> discardFrames(long firstNeededSequence) {
         long sequence = cursor.sequence();

@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies the frames that a recovery would replay, and reports the first corrupt one. The next checkpoint is the repair.
- * Owned by the background loop, which also frees WAL files, so no file is recycled during a step.
+ * Verifies the frames that a recovery would replay, and reports the first corrupt one. The next checkpoint is the
+ * repair. Owned by the background loop, which also frees WAL files, so no file is recycled during a step.
  */
 public final class WalScrubber {
     private static final Logger LOGGER = LoggerFactory.getLogger(WalScrubber.class);

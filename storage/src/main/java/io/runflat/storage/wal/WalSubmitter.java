@@ -59,8 +59,8 @@ public final class WalSubmitter {
     }
 
     /**
-     * How long the WAL has had its oldest entry that is not durable. It excludes the time in which the shard's loop was late,
-     * which says nothing about the disk. Thread-safe.
+     * How long the WAL has had its oldest entry that is not durable. It excludes the time in which the shard's loop was
+     * late, which says nothing about the disk. Thread-safe.
      */
     public long getStallNanos(long nowNanos) {
         HandOff oldest = handOffs.peek();

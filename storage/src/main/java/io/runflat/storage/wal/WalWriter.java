@@ -24,10 +24,15 @@ public final class WalWriter {
     /** A commit into a sparse file also commits the file system's journal, which multiplies its disk operations. */
     private static final int SHARED_INTERVAL_FACTOR = 4;
 
-    /** Under the rate limit, a frame has the bytes of one such interval, and the next commit follows at most this much later. */
+    /**
+     * Under the rate limit, a frame has the bytes of one such interval, and the next commit follows at most this much
+     * later.
+     */
     private static final long LIMITED_INTERVAL_MS = 100;
 
-    /** A frame with this many entries has concurrent writers, so a longer interval fills the next one instead of idling. */
+    /**
+     * A frame with this many entries has concurrent writers, so a longer interval fills the next one instead of idling.
+     */
     private static final int CONCURRENT_ENTRY_COUNT = 16;
 
     private static final int CONCURRENT_INTERVAL_FACTOR = 2;

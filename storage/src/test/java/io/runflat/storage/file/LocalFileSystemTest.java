@@ -98,7 +98,7 @@ final class LocalFileSystemTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
-    void syncsEachWriteWhereDirectIoIsRefused() throws IOException {
+    void syncsEachWriteWhereDirectIoIsRejected() throws IOException {
         int dataSyncFlag = 0x1000;
         Path device = Path.of("/dev/full");
         try (FileHandle _ = fileSystem.openFile(device, OpenMode.DIRECT_WRITE)) {
@@ -111,7 +111,7 @@ final class LocalFileSystemTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
-    void refusedSecondLockDoesNotReleaseTheFirst() throws IOException {
+    void rejectedSecondLockDoesNotReleaseTheFirst() throws IOException {
         Path path = directory.toRealPath().resolve("lock");
         try (FileHandle first = fileSystem.openFile(path, OpenMode.BUFFERED)) {
             assertThat(first.tryLock()).isTrue();

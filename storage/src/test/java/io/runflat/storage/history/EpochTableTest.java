@@ -13,11 +13,11 @@ final class EpochTableTest {
 
     /** Epoch 4 has no records. */
     @BeforeEach
-    void appendMarkers() {
-        table.appendMarker(2, 0, EpochMarker.UNKNOWN_ID);
-        table.appendMarker(4, 10, EpochMarker.UNKNOWN_ID);
-        table.appendMarker(6, 10, EpochMarker.UNKNOWN_ID);
-        table.appendMarker(8, 20, EpochMarker.UNKNOWN_ID);
+    void appendEpochMarkers() {
+        table.appendEpochMarker(2, 0, EpochMarker.UNKNOWN_ID);
+        table.appendEpochMarker(4, 10, EpochMarker.UNKNOWN_ID);
+        table.appendEpochMarker(6, 10, EpochMarker.UNKNOWN_ID);
+        table.appendEpochMarker(8, 20, EpochMarker.UNKNOWN_ID);
     }
 
     @Test
@@ -27,16 +27,16 @@ final class EpochTableTest {
         var higherMarker = new EpochMarker(1, 30, EpochMarker.UNKNOWN_ID);
         EpochTable localTable = new EpochTable(() -> 50);
 
-        localTable.replaceMarkers(List.of(lowerMarker));
-        assertThat(localTable.findConflictingMarker(List.of(initialMarker, higherMarker)))
+        localTable.replaceEpochMarkers(List.of(lowerMarker));
+        assertThat(localTable.findConflictingEpochMarker(List.of(initialMarker, higherMarker)))
                 .isEqualTo(lowerMarker);
-        assertThat(localTable.findConflictingMarker(List.of(higherMarker))).isNull();
+        assertThat(localTable.findConflictingEpochMarker(List.of(higherMarker))).isNull();
 
-        localTable.replaceMarkers(List.of(initialMarker, higherMarker));
-        assertThat(localTable.findConflictingMarker(List.of(lowerMarker))).isEqualTo(lowerMarker);
+        localTable.replaceEpochMarkers(List.of(initialMarker, higherMarker));
+        assertThat(localTable.findConflictingEpochMarker(List.of(lowerMarker))).isEqualTo(lowerMarker);
 
-        localTable.replaceMarkers(List.of(higherMarker));
-        assertThat(localTable.findConflictingMarker(List.of(initialMarker, lowerMarker)))
+        localTable.replaceEpochMarkers(List.of(higherMarker));
+        assertThat(localTable.findConflictingEpochMarker(List.of(initialMarker, lowerMarker)))
                 .isNull();
     }
 
@@ -45,9 +45,9 @@ final class EpochTableTest {
         assertThat(table.findEpochEnd(1)).isNull();
         assertThat(table.findEpochEnd(5)).isEqualTo(new LogPosition(4, 10));
         assertThat(table.findEpochEnd(9)).isEqualTo(new LogPosition(8, 30));
-        assertThat(table.findNextMarker(LogPosition.NO_EPOCH)).isEqualTo(new LogPosition(2, 0));
-        assertThat(table.findNextMarker(4)).isEqualTo(new LogPosition(6, 10));
-        assertThat(table.findNextMarker(8)).isNull();
+        assertThat(table.findNextEpochMarker(LogPosition.NO_EPOCH)).isEqualTo(new LogPosition(2, 0));
+        assertThat(table.findNextEpochMarker(4)).isEqualTo(new LogPosition(6, 10));
+        assertThat(table.findNextEpochMarker(8)).isNull();
         assertThat(table.findEpochOfOffset(9)).isEqualTo(2);
         assertThat(table.findEpochOfOffset(10)).isEqualTo(6);
     }
@@ -55,7 +55,7 @@ final class EpochTableTest {
     @Test
     void keepsEpochsThatEndAtTheStartOffsetAndTheLatestDeletedOnes() {
         for (int index = 0; index < EpochTable.RETAINED_DELETED_EPOCH_COUNT - 1; index++) {
-            table.appendMarker(9 + index, 25, EpochMarker.UNKNOWN_ID);
+            table.appendEpochMarker(9 + index, 25, EpochMarker.UNKNOWN_ID);
         }
         EpochTable copy = table.createCopy();
         table.removeEpochsEndingBelow(25);

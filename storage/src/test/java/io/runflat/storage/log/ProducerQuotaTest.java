@@ -14,7 +14,7 @@ final class ProducerQuotaTest {
             StorageConfig.createTiny().withMaxProducerCount(MAX_COUNT).memory());
 
     @Test
-    void fullTopicNeitherRefusesNorExpiresTheProducersOfAnother() {
+    void fullTopicNeitherRejectsNorExpiresTheProducersOfAnother() {
         TopicId fullTopic = new TopicId(2, 0);
         assertThat(fillTopic(fullTopic)).isEqualTo(MAX_COUNT);
         // Rows from replication pass no check.

@@ -28,7 +28,7 @@ public final class SyntheticCheckpoint {
             long logId = 0;
             for (List<Segment> segments : segmentsByLog) {
                 LogState log = new LogState(segments.getFirst().partitionId(), ++logId, new ShardMemory(budget));
-                log.appendMarker(1, /* markerId= */ 1);
+                log.appendEpochMarker(1, /* markerId= */ 1);
                 segments.forEach(segment -> log.extents.addLast(Extent.coverSegment(segment)));
                 log.tail.resetTo(segments.getLast().endOffset());
                 writer.writeImage(LogCodec.createImage(log, 0));

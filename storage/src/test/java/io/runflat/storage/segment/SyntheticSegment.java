@@ -16,8 +16,8 @@ import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
 /**
- * Sparse files for a full segment of one-record batches. The timestamp of each batch equals its offset. A segment without
- * a sample occupies no block.
+ * Sparse files for a full segment of one-record batches. The timestamp of each batch equals its offset. A segment
+ * without a sample occupies no block.
  */
 public final class SyntheticSegment {
     public static final int BATCH_BYTES = 1024;

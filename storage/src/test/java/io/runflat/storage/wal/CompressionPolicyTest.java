@@ -13,7 +13,10 @@ class CompressionPolicyTest implements Clock {
     private static final int FRAME_COUNT = 4_000;
     private static final int COMPRESSION_RATIO = 5;
 
-    /** The times are per frame. {@code otherCpuMicros} is the CPU time that the frame's data needs apart from compression. */
+    /**
+     * The times are per frame. {@code otherCpuMicros} is the CPU time that the frame's data needs apart from
+     * compression.
+     */
     private record Load(
             boolean compressible,
             long compressionMicros,

@@ -5,7 +5,7 @@ import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
 import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem.OpenMode;
-import io.runflat.testkit.file.DiskFaults.Operation;
+import io.runflat.testkit.file.SimulatedDiskFaults.Operation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -13,7 +13,7 @@ import java.nio.channels.NonWritableChannelException;
 
 final class SimulatedFileHandle implements FileHandle {
     private final SimulatedFileSystem fileSystem;
-    private final DiskFaults faults;
+    private final SimulatedDiskFaults faults;
     private final FileInode file;
     private final String path;
     private final OpenMode mode;

@@ -2,7 +2,7 @@ package io.runflat.testkit.file;
 
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
-import io.runflat.testkit.file.DiskFaults.Operation;
+import io.runflat.testkit.file.SimulatedDiskFaults.Operation;
 import java.io.IOException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileSystemException;
@@ -25,7 +25,7 @@ public final class SimulatedFileSystem implements FileSystem {
     private static final double[] SURVIVAL_PROBABILITIES = {0, 0, 0.3, 0.7, 0.95, 1};
 
     private final RandomGenerator random;
-    private final DiskFaults faults = new DiskFaults();
+    private final SimulatedDiskFaults faults = new SimulatedDiskFaults();
     private final Set<SimulatedFileHandle> openHandles = new LinkedHashSet<>();
     private DirectoryTree tree = new DirectoryTree(new DirectoryInode());
     private Consumer<byte[]> durabilityListener = _ -> {};
@@ -126,11 +126,13 @@ public final class SimulatedFileSystem implements FileSystem {
         return capacityBytes;
     }
 
-    public DiskFaults getFaults() {
+    public SimulatedDiskFaults getFaults() {
         return faults;
     }
 
-    /** {@code listener} receives the durable content of each range of a file in which blocks have reached the medium. */
+    /**
+     * {@code listener} receives the durable content of each range of a file in which blocks have reached the medium.
+     */
     public void setDurabilityListener(Consumer<byte[]> listener) {
         durabilityListener = listener;
     }

@@ -8,7 +8,7 @@ import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem.OpenMode;
 import io.runflat.testkit.SimulatedCrashError;
-import io.runflat.testkit.file.DiskFaults.Operation;
+import io.runflat.testkit.file.SimulatedDiskFaults.Operation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -42,7 +42,7 @@ class SimulatedNetworkTest {
     }
 
     @Test
-    void crashResetsConnectionsAndRefusesNewOnes() {
+    void crashResetsConnectionsAndRejectsNewOnes() {
         connectTo("echo");
         server.crash();
         scheduler.runForMs(10);

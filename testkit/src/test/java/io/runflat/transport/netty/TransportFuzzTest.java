@@ -18,8 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The handshake and the frames of an inbound connection. An even selector sends raw bytes, an odd one a correct frame in
- * reads of that many bytes. It is in this module because the test kit depends on the transport.
+ * The handshake and the frames of an inbound connection. An even selector sends raw bytes, an odd one a correct frame
+ * in reads of that many bytes. It is in this module because the test kit depends on the transport.
  */
 class TransportFuzzTest extends FuzzTest {
     private static final int MAX_PAYLOAD_SIZE = 1 << 20;

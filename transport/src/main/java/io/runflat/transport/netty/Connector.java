@@ -86,13 +86,13 @@ final class Connector extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf answer) {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf reply) {
         if (connection.isClosed()) {
             return;
         }
-        int version = answer.readUnsignedShort();
+        int version = reply.readUnsignedShort();
         if (version == Handshake.REFUSED) {
-            failAttempt(answer.toString(StandardCharsets.UTF_8), CloseCause.RESET);
+            failAttempt(reply.toString(StandardCharsets.UTF_8), CloseCause.RESET);
             return;
         }
         if (!versions.contains(version)) {

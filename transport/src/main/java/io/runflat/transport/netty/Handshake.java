@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The first bytes of an internal connection: magic (int32), body size (uint16), then a body of the lowest and highest
- * protocol version (uint16 each), cluster ID and service name (each a uint16 size and UTF-8). The answer is a frame with
- * the chosen version (uint16), or 0 and the reason for the refusal. A later release may append to the body and to an
- * acceptance.
+ * protocol version (uint16 each), cluster ID and service name (each a uint16 size and UTF-8). The response is a frame
+ * with the chosen version (uint16), or 0 and the reason for the rejection. A later release may append to the body and
+ * to an acceptance.
  *
- * <p>The initiator sends nothing more until it has that answer, so no message
- * is in flight while the accepted channel moves to its service's loop.
+ * <p>The initiator sends nothing more until it has that response, so no message is in flight while the accepted channel
+ * moves to its service's loop.
  */
 record Handshake(ProtocolVersions versions, String clusterId, String serviceName) {
     /** Negative, so it is not the size of a Kafka request. It is not the start of a TLS record either. */
@@ -65,7 +65,7 @@ record Handshake(ProtocolVersions versions, String clusterId, String serviceName
                 Frames.allocateMessage(allocator, Short.BYTES).writeShort(version));
     }
 
-    static ByteBuf encodeRefusal(ByteBufAllocator allocator, String rejectionReason) {
+    static ByteBuf encodeRejection(ByteBufAllocator allocator, String rejectionReason) {
         byte[] reason = rejectionReason.getBytes(StandardCharsets.UTF_8);
         return Frames.prependHeader(Frames.allocateMessage(allocator, Short.BYTES + reason.length)
                 .writeShort(REFUSED)

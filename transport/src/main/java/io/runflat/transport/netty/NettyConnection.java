@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One end of an internal connection. Owned by its event loop.
  *
- * <p>Netty reports write failures and writability inside a flush. Those events are deferred to a task, so that {@link
- * #send} never re-enters the listener.
+ * <p>Netty reports write failures and writability inside a flush. Those events are deferred to a task, so that
+ * {@link #send} never re-enters the listener.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Write failures arrive at exceptionCaught.
 final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> implements Connection {

@@ -84,11 +84,11 @@ public final class NettyTransport implements Transport {
     /**
      * Initializes a channel of a listener that also serves another protocol.
      *
-     * @param otherProtocolInitializer adds its handlers to an active channel whose first four bytes are not the internal
-     *     protocol's. Those handlers receive all bytes.
+     * @param otherProtocolInitializer adds its handlers to an active channel whose first four bytes are not the
+     *     internal protocol's. Those handlers receive all bytes.
      */
     public void acceptChannel(Channel channel, Consumer<Channel> otherProtocolInitializer) {
-        channel.pipeline().addLast(new HandshakeDecoder(this::answerHandshake, otherProtocolInitializer));
+        channel.pipeline().addLast(new HandshakeDecoder(this::respondToHandshake, otherProtocolInitializer));
     }
 
     private void addTlsHandler(Channel channel, Endpoint endpoint, String serviceName) {
@@ -122,12 +122,12 @@ public final class NettyTransport implements Transport {
         }
     }
 
-    private void answerHandshake(Channel channel, Handshake handshake) {
+    private void respondToHandshake(Channel channel, Handshake handshake) {
         String rejection = security.findRejection().apply(channel);
         String mismatch = rejection != null ? rejection : findMismatch(handshake);
         Service service = services.get(handshake.serviceName());
         if (mismatch != null) {
-            channel.writeAndFlush(Handshake.encodeRefusal(allocator, mismatch))
+            channel.writeAndFlush(Handshake.encodeRejection(allocator, mismatch))
                     .addListener(ChannelFutureListener.CLOSE);
         } else if (service == null) {
             // Normal while this node starts, so the peer gets no reason to log.

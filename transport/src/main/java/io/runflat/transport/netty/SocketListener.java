@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A listening socket that spreads its connections over event loops, round robin.
  *
- * <p>Each loop gets new connections at a limited rate, so that setting them up does not fill its turns. The rest wait in
- * the kernel's backlog.
+ * <p>Each loop gets new connections at a limited rate, so that setting them up does not fill its turns. The rest wait
+ * in the kernel's backlog.
  */
 public final class SocketListener implements AutoCloseable {
     /** A higher rate lengthens the collector's pauses in a mass reconnect; see journal/scale-limits.md. */

@@ -15,7 +15,9 @@ public final class SocketStatistics {
 
     private SocketStatistics() {}
 
-    /** Returns a lower bound of the time since the kernel last received data for {@code channel}. It is 0 without epoll. */
+    /**
+     * Returns a lower bound of the time since the kernel last received data for {@code channel}. It is 0 without epoll.
+     */
     public static long getLastInputAgeNanos(Channel channel) {
         if (!(channel instanceof EpollSocketChannel socket) || !socket.isOpen()) {
             return 0;

@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the accepted connections of an internal listener that have not shown which protocol they speak. At the limit the
- * oldest is closed: a node identifies itself at once, so idle connections cannot exclude it. Thread-safe.
+ * Limits the accepted connections of an internal listener that have not shown which protocol they speak. At the limit
+ * the oldest is closed: a node identifies itself at once, so idle connections cannot exclude it. Thread-safe.
  */
 public final class UnidentifiedConnections {
     private static final AttributeKey<UnidentifiedConnections> OWNER =

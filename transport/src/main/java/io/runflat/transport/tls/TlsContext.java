@@ -117,8 +117,8 @@ public final class TlsContext {
     }
 
     /**
-     * Gives new connections the current content of each store, unless that store is invalid. Called by one thread that may
-     * block.
+     * Gives new connections the current content of each store, unless that store is invalid. Called by one thread that
+     * may block.
      */
     public void reloadIfChanged(String listenerName) {
         reloadStore(listenerName, "trust store", () -> {

@@ -216,7 +216,7 @@ class NettyTransportTest {
     }
 
     @Test
-    void failsWhenTheHandshakeIsNotAnswered() throws Exception {
+    void failsWhenTheHandshakeIsNotCompleted() throws Exception {
         endpoint = new Endpoint(
                 "127.0.0.1",
                 SocketListener.bind(

@@ -70,7 +70,7 @@ class TlsTransportTest {
     }
 
     @Test
-    void refusesInternalRpcWithoutANodeCertificate() throws Exception {
+    void rejectsInternalRpcWithoutANodeCertificate() throws Exception {
         Endpoint endpoint = startEchoServer(HOST);
         Map<String, String> withoutCertificate =
                 Map.of("security.protocol", "SSL", "ssl.truststore.certificates", authority.getCertificatePEM());
@@ -108,7 +108,7 @@ class TlsTransportTest {
     /** Like that of a resumed session, a certificate that is itself trusted passes the handshake without a check. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void refusesAnExpiredCertificateThatTheHandshakeDidNotCheck(boolean isExpired) throws Exception {
+    void rejectsAnExpiredCertificateThatTheHandshakeDidNotCheck(boolean isExpired) throws Exception {
         X509Bundle identity = new CertificateBuilder()
                 .subject("CN=client")
                 .setIsCertificateAuthority(true)

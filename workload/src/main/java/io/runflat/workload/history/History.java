@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that the clients of one run observed in its topic, which no other client may write to. Each observation
- * is checked as it arrives; {@link FinalChecks} holds the checks that need the whole history. Thread-safe.
+ * Everything that the clients of one run observed in its topic, which no other client may write to. Each observation is
+ * checked as it arrives; {@link FinalChecks} holds the checks that need the whole history. Thread-safe.
  */
 public final class History {
     public static final int MAX_PRODUCER_COUNT = OffsetTable.MAX_PRODUCER_COUNT;

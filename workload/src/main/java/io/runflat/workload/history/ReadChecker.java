@@ -32,8 +32,8 @@ public final class ReadChecker {
     }
 
     /**
-     * A gap is then {@link ViolationKind#EXPIRED_UNREAD} if its records were old enough to expire and the broker confirms their
-     * deletion. {@code startOffsetSource} queries a partition's log start, and returns 0 if that fails.
+     * A gap is then {@link ViolationKind#EXPIRED_UNREAD} if its records were old enough to expire and the broker
+     * confirms their deletion. {@code startOffsetSource} queries a partition's log start, and returns 0 if that fails.
      */
     public void enableExpiryCheck(RetentionWindow window, IntToLongFunction startOffsetSource) {
         retention = window;
@@ -47,9 +47,9 @@ public final class ReadChecker {
     }
 
     /**
-     * Returns the offset to commit, or a negative value if there is none. A reader that has no record since its assignment
-     * repeats the commit at which it resumed, because the response to that one may have been lost. It never commits beyond
-     * the records that its group has received.
+     * Returns the offset to commit, or a negative value if there is none. A reader that has no record since its
+     * assignment repeats the commit at which it resumed, because the response to that one may have been lost. It never
+     * commits beyond the records that its group has received.
      */
     public long getPosition(int partition, LongSupplier resumeOffsetSource) {
         long deliveredEnd = progress.getDeliveredEnd(partition);

@@ -6,8 +6,8 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
- * Knows the offsets that {@code retention.ms} cannot have deleted yet. A record is written after it was sent, and so is every
- * later offset. The resolution is a thousandth of the retention time. Thread-safe.
+ * Knows the offsets that {@code retention.ms} cannot have deleted yet. A record is written after it was sent, and so is
+ * every later offset. The resolution is a thousandth of the retention time. Thread-safe.
  */
 public final class RetentionWindow {
     private static final int SAMPLES_PER_WINDOW = 1_000;

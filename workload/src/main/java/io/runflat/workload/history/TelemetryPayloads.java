@@ -62,7 +62,9 @@ final class TelemetryPayloads {
         output.put(text.toString().getBytes(StandardCharsets.US_ASCII), 0, output.remaining());
     }
 
-    /** Fills the rest of {@code output} with repeated fields: floats and zigzag varints. The last field may be cut off. */
+    /**
+     * Fills the rest of {@code output} with repeated fields: floats and zigzag varints. The last field may be cut off.
+     */
     void writeBinary(ByteBuffer output) {
         ByteBuffer message =
                 ByteBuffer.allocate(output.remaining() + 2 * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);

@@ -14,7 +14,9 @@ public final class Violations {
     private final List<String> examples = new ArrayList<>();
     private Consumer<String> exampleListener = _ -> {};
 
-    /** The listener gets each kept example at once, on the thread that found it, so an interrupted run names them too. */
+    /**
+     * The listener gets each kept example at once, on the thread that found it, so an interrupted run names them too.
+     */
     public synchronized void setExampleListener(Consumer<String> listener) {
         exampleListener = listener;
     }

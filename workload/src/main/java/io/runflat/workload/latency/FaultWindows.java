@@ -29,7 +29,9 @@ public final class FaultWindows {
         return addWindow(name, classes, nowNs);
     }
 
-    /** Closes {@code fault} and opens a window with the same partition classes for the catch-up and the handover back. */
+    /**
+     * Closes {@code fault} and opens a window with the same partition classes for the catch-up and the handover back.
+     */
     public synchronized void startRecovery(FaultWindow fault, long nowNs) {
         fault.closeWindow(nowNs);
         openRecoveries.add(addWindow(fault.getName() + ", recovery", fault.getClasses(), nowNs));

@@ -8,8 +8,8 @@ import org.HdrHistogram.SingleWriterRecorder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread's latencies, in microseconds, without locks. A sample counts in every window that overlaps it, so a
- * record that was in flight when a fault began belongs to that fault.
+ * One thread's latencies, in microseconds, without locks. A sample counts in every window that overlaps it, so a record
+ * that was in flight when a fault began belongs to that fault.
  *
  * <p>One thread records. {@link #drainInterval} may be called concurrently; the totals only after that thread ended.
  */

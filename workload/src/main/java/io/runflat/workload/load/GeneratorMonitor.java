@@ -71,7 +71,9 @@ final class GeneratorMonitor {
                 .toNanos();
     }
 
-    /** Reveals other processes on the generator's CPUs. Empty where the kernel does not report scheduling statistics. */
+    /**
+     * Reveals other processes on the generator's CPUs. Empty where the kernel does not report scheduling statistics.
+     */
     private static Map<String, Long> readRunQueueWaitNs() {
         Map<String, Long> waitNs = new HashMap<>();
         for (String threadId :

@@ -20,8 +20,8 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One producer and its open-loop schedule. A record's intended send time depends only on the rate, so a blocked {@code
- * send} adds to the latency of all the records behind it.
+ * One producer and its open-loop schedule. A record's intended send time depends only on the rate, so a blocked
+ * {@code send} adds to the latency of all the records behind it.
  *
  * <p>One thread at a time sends. Acknowledgments arrive on the client's I/O thread.
  */

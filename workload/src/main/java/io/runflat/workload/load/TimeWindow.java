@@ -11,8 +11,9 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /**
- * The parsed form of {@code NAME[,node=ID[+ID]][,at=TIME][,for=TIME][,every=TIME][,count=N][,rate=SIZE|N%][,label=TEXT]},
- * which describes a fault. Times count from the start of the measured period.
+ * The parsed form of
+ * {@code NAME[,node=ID[+ID]][,at=TIME][,for=TIME][,every=TIME][,count=N][,rate=SIZE|N%][,label=TEXT]}, which describes
+ * a fault. Times count from the start of the measured period.
  *
  * @param nodes node IDs, or names of node sets
  * @param period zero for a single occurrence

@@ -64,7 +64,7 @@ final class TopicAdmin implements AutoCloseable {
         this.partitionCount = settings.partitionCount();
     }
 
-    /** Returns once every partition has a leader that answers. */
+    /** Returns once every partition has a leader that responses. */
     void createTopic(LoadOptions options) {
         int brokerCount = runQuery(
                         "Connecting to " + clients.getBootstrapServers(),

@@ -316,7 +316,7 @@ class HistoryCheckTest {
     }
 
     @Test
-    void refusesATruncatedHistoryFile(@TempDir Path directory) throws IOException {
+    void rejectsATruncatedHistoryFile(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("history");
         HistoryFile.saveHistory(history, file);
         Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 4));

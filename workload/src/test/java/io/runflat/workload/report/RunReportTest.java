@@ -55,14 +55,14 @@ class RunReportTest {
     }
 
     @Test
-    void refusesAMissingOrRepeatedShard() {
+    void rejectsAMissingOrRepeatedShard() {
         RunReport shard = createShard(0, 10, 1);
         assertThatThrownBy(() -> RunReport.mergeShards(List.of(shard))).hasMessageContaining("shards 0 to 1 once");
         assertThatThrownBy(() -> RunReport.mergeShards(List.of(shard, shard))).hasMessageContaining("got [0, 0]");
     }
 
     @Test
-    void refusesOtherJson() throws IOException {
+    void rejectsOtherJson() throws IOException {
         Path file = Files.writeString(directory.resolve("other.json"), "{\"formatVersion\": 1}");
         assertThatThrownBy(() -> RunReport.readReport(file)).hasMessageContaining("is not a run report");
     }

@@ -1,0 +1,162 @@
+package io.runflat.bench.fault;
+
+import io.runflat.local.Tasks;
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.workload.latency.FaultWindow;
+import io.runflat.workload.latency.RunClock;
+import io.runflat.workload.load.ClusterControl.FaultContext;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Applies faults and ends them. Thread-safe; a fault waits for an earlier one on the same node to end. */
+final class ScenarioFaultInjector {
+    private static final long SLOW_CPU_PERIOD_MS = 100;
+    private static final List<Integer> SLOW_CPU_PAUSES_MS = List.of(80);
+    private static final long SHORT_PAUSE_PERIOD_MS = 650;
+    private static final List<Integer> SHORT_PAUSES_MS = List.of(100, 200, 125, 175, 150);
+
+    private final LocalCluster cluster;
+    private final DiskFaults disks;
+    private final FileCorrupter corrupter;
+    private final FaultContext context;
+    private final Consumer<List<Integer>> nodeCheck;
+    private final Map<Integer, Lock> nodeLocks = new ConcurrentHashMap<>();
+
+    ScenarioFaultInjector(
+            LocalCluster cluster, DiskFaults disks, FaultContext context, Consumer<List<Integer>> nodeCheck) {
+        this.nodeCheck = nodeCheck;
+        this.cluster = cluster;
+        this.disks = disks;
+        this.corrupter = new FileCorrupter(cluster);
+        this.context = context;
+    }
+
+    /** The fault's window lasts until its nodes are serving again, and is followed by a recovery window. */
+    void applyFault(Fault scheduled) {
+        Fault fault = scheduled.resolveActiveController(context.activeControllerId());
+        List<Lock> locks = fault.nodeIds().stream()
+                .sorted()
+                .map(nodeId -> nodeLocks.computeIfAbsent(nodeId, _ -> new ReentrantLock()))
+                .toList();
+        locks.forEach(Lock::lock);
+        try {
+            // A restart at the end of this fault must not hide an earlier crash.
+            nodeCheck.accept(fault.nodeIds());
+            List<Integer> brokerIds = cluster.getBrokerIds().stream()
+                    .filter(fault.nodeIds()::contains)
+                    .toList();
+            boolean affectsAllBrokers =
+                    brokerIds.size() == cluster.getBrokerIds().size();
+            FaultWindow window = context.windows()
+                    .openWindow(
+                            fault.label(),
+                            affectsAllBrokers ? List.of() : brokerIds,
+                            context.clock().getNowNs());
+            beginFault(fault);
+            Future<?> probe = brokerIds.isEmpty()
+                    ? Tasks.startTask("control-probe", () -> probeControllers(window))
+                    : CompletableFuture.completedFuture(null);
+            sustainFault(fault);
+            endFault(fault);
+            context.windows().startRecovery(window, context.clock().getNowNs());
+            Tasks.joinTask(probe);
+        } finally {
+            locks.forEach(Lock::unlock);
+        }
+    }
+
+    private void probeControllers(FaultWindow window) {
+        long startNs = context.clock().getNowNs();
+        context.controlProbe().run();
+        window.setControlDelayNs(context.clock().getNowNs() - startNs);
+    }
+
+    private void beginFault(Fault fault) {
+        List<Integer> nodeIds = fault.nodeIds();
+        switch (fault.kind()) {
+            case KILL, WIPE -> cluster.killNodes(nodeIds);
+            case STOP -> nodeIds.forEach(cluster::stopNode);
+            case PAUSE -> nodeIds.forEach(cluster::pauseNode);
+            case SLOW_CPU, SHORT_PAUSES -> {}
+            case OLD_DISK -> {
+                cluster.killNodes(nodeIds);
+                nodeIds.forEach(cluster::saveDisk);
+                cluster.startNodes(nodeIds);
+            }
+            case POWER_LOSS -> {
+                cluster.killNodes(nodeIds);
+                beginDiskFault(fault);
+            }
+            case STALL, STALL_ALL, THROTTLE, IO_ERROR, FULL, COLD_CACHE -> beginDiskFault(fault);
+            case CORRUPT_WAL, CORRUPT_CHECKPOINT, CORRUPT_SEGMENTS -> corrupter.corruptFiles(fault);
+        }
+    }
+
+    private void sustainFault(Fault fault) {
+        switch (fault.kind()) {
+            case COLD_CACHE -> {}
+            case SLOW_CPU -> repeatPauses(fault, SLOW_CPU_PERIOD_MS, SLOW_CPU_PAUSES_MS);
+            case SHORT_PAUSES -> repeatPauses(fault, SHORT_PAUSE_PERIOD_MS, SHORT_PAUSES_MS);
+            default -> Waits.sleepFor(fault.length());
+        }
+    }
+
+    /** Starts a pause every {@code periodMs}, and cycles through {@code pausesMs} for its length. */
+    private void repeatPauses(Fault fault, long periodMs, List<Integer> pausesMs) {
+        RunClock clock = context.clock();
+        long startNs = clock.getNowNs();
+        long lengthMs = fault.length().toMillis();
+        LongConsumer sleepUntilMs =
+                elapsedMs -> clock.sleepUntil(startNs + TimeUnit.MILLISECONDS.toNanos(Math.min(elapsedMs, lengthMs)));
+        for (int index = 0; index * periodMs < lengthMs; index++) {
+            fault.nodeIds().forEach(cluster::pauseNode);
+            sleepUntilMs.accept(index * periodMs + pausesMs.get(index % pausesMs.size()));
+            fault.nodeIds().forEach(cluster::resumeNode);
+            sleepUntilMs.accept((index + 1) * periodMs);
+        }
+    }
+
+    private void endFault(Fault fault) {
+        List<Integer> nodeIds = fault.nodeIds();
+        switch (fault.kind()) {
+            case KILL, STOP -> cluster.startNodes(nodeIds);
+            case PAUSE, SLOW_CPU, SHORT_PAUSES -> nodeIds.forEach(cluster::resumeNode);
+            case WIPE -> {
+                nodeIds.forEach(cluster::wipeDisk);
+                cluster.startNodes(nodeIds);
+            }
+            case OLD_DISK -> {
+                cluster.killNodes(nodeIds);
+                nodeIds.forEach(cluster::restoreDisk);
+                cluster.startNodes(nodeIds);
+            }
+            case IO_ERROR, POWER_LOSS -> {
+                cluster.killNodes(nodeIds);
+                endDiskFault(fault);
+                cluster.startNodes(nodeIds);
+            }
+            case STALL, STALL_ALL, THROTTLE, FULL, COLD_CACHE -> endDiskFault(fault);
+            case CORRUPT_WAL, CORRUPT_CHECKPOINT, CORRUPT_SEGMENTS -> {
+                cluster.killNodes(nodeIds);
+                cluster.startNodes(nodeIds);
+            }
+        }
+    }
+
+    private void beginDiskFault(Fault fault) {
+        fault.nodeIds().forEach(nodeId -> disks.beginFault(fault.kind(), nodeId, fault.bytesPerSecond()));
+    }
+
+    private void endDiskFault(Fault fault) {
+        fault.nodeIds().forEach(nodeId -> disks.endFault(fault.kind(), nodeId));
+    }
+}

@@ -1,5 +1,0 @@
-/** The interface to the consensus log, which Ratis and the simulator implement, and the entries written to it. */
-@NullMarked
-package io.runflat.controller.log;
-
-import org.jspecify.annotations.NullMarked;

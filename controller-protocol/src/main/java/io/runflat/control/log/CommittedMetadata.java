@@ -1,0 +1,227 @@
+package io.runflat.control.log;
+
+import io.runflat.common.MalformedDataException;
+import io.runflat.common.codec.MessageCodec;
+import io.runflat.control.log.MetadataLog.Position;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.MetadataRecord;
+import io.runflat.metadata.MetadataState;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Defines the entries and snapshots of the metadata log, and replays them on controllers and brokers. Single-threaded.
+ */
+public final class CommittedMetadata {
+    /** Stands for an unknown client connection, or for several. */
+    public static final long ANY_CONNECTION_ID = Long.MIN_VALUE;
+
+    private static final MessageCodec<Header> HEADER_CODEC = MessageCodec.create(Header.class);
+    private static final MessageCodec<Entry> ENTRY_CODEC = MessageCodec.create(Entry.class);
+    private static final MessageCodec<Snapshot> SNAPSHOT_CODEC = MessageCodec.create(Snapshot.class);
+
+    /**
+     * The start of an entry and of a snapshot, in every release. {@code formatVersion} is the cluster version, so a
+     * node that does not support it applies nothing that it could misread.
+     */
+    private record Header(int formatVersion) {}
+
+    /**
+     * The changes from {@code version - 1} to {@code version}, computed by the leader of {@code term}.
+     *
+     * @param origin present from cluster version 3
+     */
+    private record Entry(
+            int formatVersion,
+            long term,
+            long version,
+            List<MetadataRecord> records,
+            @Nullable Origin origin) {}
+
+    /**
+     * Where an entry belongs in the {@link MetadataHistory}.
+     *
+     * @param committedVersion what the leader had committed when it computed the entry
+     * @param acceptedLossVersion if above the history's, the entry accepts that loss and raises the version above it
+     * @param adminConnectionId the connection whose admin request took effect in this entry, even without a record, or
+     *     null
+     */
+    record Origin(
+            int branchId,
+            long committedVersion,
+            long acceptedLossVersion,
+            @Nullable Long adminConnectionId) {}
+
+    /** @param history present from cluster version 3 */
+    private record Snapshot(
+            int formatVersion,
+            long version,
+            List<MetadataRecord> records,
+            @Nullable MetadataHistory history) {}
+
+    private MetadataState state = new MetadataState();
+    private long version;
+    private long provenCommittedVersion;
+    private MetadataHistory history = MetadataHistory.EMPTY;
+    private Position position = Position.NONE;
+    private BiConsumer<Long, Long> adminChangeListener = (_, _) -> {};
+
+    /**
+     * {@code listener} gets the term and connection ID of each admin change, and term 0 for a snapshot, which may have
+     * those of any term.
+     */
+    public void setAdminChangeListener(BiConsumer<Long, Long> listener) {
+        adminChangeListener = listener;
+    }
+
+    public static byte[] encodeEntry(int clusterVersion, long term, long version, List<MetadataRecord> records) {
+        return encodeEntry(clusterVersion, term, version, records, null);
+    }
+
+    static byte[] encodeEntry(
+            int clusterVersion, long term, long version, List<MetadataRecord> records, @Nullable Origin origin) {
+        return ENTRY_CODEC.encode(new Entry(clusterVersion, term, version, records, origin));
+    }
+
+    /**
+     * Returns false, and changes nothing, for an entry that was computed from another state. The term matters because
+     * two leaders may each have computed an entry with the same version.
+     */
+    public boolean applyEntry(Position entryPosition, byte[] bytes) {
+        return applyEntry(entryPosition, bytes, state::applyRecord);
+    }
+
+    private boolean applyEntry(Position entryPosition, byte[] bytes, Consumer<MetadataRecord> recordConsumer) {
+        Entry entry = ENTRY_CODEC.decode(requireKnownFormat(bytes));
+        if (entry.term() != entryPosition.term() || entry.version() != version + 1) {
+            return false;
+        }
+        entry.records().forEach(recordConsumer);
+        version = entry.version();
+        position = entryPosition;
+        // No leader writes a second entry before the formation has committed.
+        provenCommittedVersion = Math.max(provenCommittedVersion, Math.min(1, version - 1));
+        if (entry.origin() != null) {
+            applyOrigin(entry.term(), entry.origin());
+        }
+        return true;
+    }
+
+    /**
+     * Describes the log that continues {@code prefix} with {@code entries} and ends at {@code endPosition}. The prefix
+     * has no state to which the records could apply, so the result has no broker IDs.
+     */
+    public static LogSummary extendSummary(
+            LogSummary prefix, SequencedMap<Position, byte[]> entries, Position endPosition) {
+        CommittedMetadata metadata = new CommittedMetadata();
+        metadata.version = prefix.version();
+        metadata.history = prefix.history();
+        entries.forEach((entryPosition, bytes) -> metadata.applyEntry(entryPosition, bytes, record -> {
+            if (record instanceof MetadataRecord.Formation) {
+                metadata.state.applyRecord(record);
+            }
+        }));
+        return new LogSummary(
+                prefix.version() == 0 ? metadata.state.getFormationId() : prefix.formationId(),
+                endPosition,
+                metadata.version,
+                metadata.history,
+                Math.max(prefix.committedVersion(), metadata.provenCommittedVersion),
+                Math.max(prefix.commitTerm(), endPosition.term()),
+                List.of(),
+                List.of());
+    }
+
+    private void applyOrigin(long term, Origin origin) {
+        if (origin.adminConnectionId() != null) {
+            adminChangeListener.accept(term, origin.adminConnectionId());
+        }
+        provenCommittedVersion = Math.max(provenCommittedVersion, origin.committedVersion());
+        history = history.addEntry(term, new VersionStamp(version, origin.branchId()));
+        if (origin.acceptedLossVersion() > history.acceptedLossVersion()) {
+            history = new MetadataHistory(history.branches(), origin.acceptedLossVersion());
+            version = Math.max(version, origin.acceptedLossVersion() + 1);
+        }
+    }
+
+    public void loadSnapshot(Position snapshotPosition, byte[] bytes) {
+        Snapshot snapshot = SNAPSHOT_CODEC.decode(requireKnownFormat(bytes));
+        state = MetadataState.create(snapshot.records());
+        version = snapshot.version();
+        provenCommittedVersion = version;
+        history = Objects.requireNonNullElse(snapshot.history(), MetadataHistory.EMPTY);
+        position = snapshotPosition;
+        adminChangeListener.accept(0L, ANY_CONNECTION_ID);
+    }
+
+    public byte[] createSnapshot() {
+        return SNAPSHOT_CODEC.encode(new Snapshot(
+                state.getClusterVersion(),
+                version,
+                state.createRecords(),
+                history.branches().isEmpty() ? null : history));
+    }
+
+    public ClusterImage createImage() {
+        return state.createImage(version);
+    }
+
+    /** For reading only. {@link #loadSnapshot} replaces the instance. */
+    public MetadataState getState() {
+        return state;
+    }
+
+    /** Describes this state as a log up to {@code endPosition}; see {@link LogSummary} for the other parameters. */
+    public LogSummary createSummary(Position endPosition, long committedVersion, long commitTerm) {
+        List<BrokerInfo> brokers = state.getBrokers();
+        return new LogSummary(
+                state.getFormationId(),
+                endPosition,
+                version,
+                history,
+                committedVersion,
+                commitTerm,
+                brokers.stream().map(BrokerInfo::id).toList(),
+                brokers.stream()
+                        .filter(broker -> !broker.fenced())
+                        .map(BrokerInfo::id)
+                        .toList());
+    }
+
+    /** For the replay of a log whose tail may be uncommitted: the highest version that its content proves committed. */
+    public long getProvenCommittedVersion() {
+        return provenCommittedVersion;
+    }
+
+    public MetadataHistory getHistory() {
+        return history;
+    }
+
+    public VersionStamp getStamp() {
+        return history.getStamp(version);
+    }
+
+    /** Increases by one with each applied entry, and by more with an accepted loss. */
+    public long getVersion() {
+        return version;
+    }
+
+    public Position getPosition() {
+        return position;
+    }
+
+    private static byte[] requireKnownFormat(byte[] bytes) {
+        int formatVersion = HEADER_CODEC.decode(bytes).formatVersion();
+        if (formatVersion > ClusterVersion.LATEST) {
+            throw new MalformedDataException("The cluster's metadata has format version " + formatVersion
+                    + ", but this release reads up to " + ClusterVersion.LATEST + "; upgrade this node");
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,62 @@
+package io.runflat.control.log;
+
+import io.runflat.control.log.MetadataLog.Position;
+import java.util.List;
+
+/**
+ * Describes a prefix of one controller's log, for the comparison with other controllers and with brokers.
+ *
+ * @param position the end of the prefix
+ * @param version the metadata version at {@code position}
+ * @param committedVersion the versions up to this one were committed, in {@code commitTerm} or earlier
+ * @param brokerIds the registered brokers at {@code position}
+ */
+public record LogSummary(
+        long formationId,
+        Position position,
+        long version,
+        MetadataHistory history,
+        long committedVersion,
+        long commitTerm,
+        List<Integer> brokerIds,
+        List<Integer> unfencedBrokerIds) {
+
+    /**
+     * Returns whether the two logs cannot belong to one Raft history, so that replication between them would overwrite
+     * a committed entry or match different entries. Symmetric. A log that is only behind, or has an uncommitted suffix,
+     * has no conflict.
+     */
+    public boolean conflictsWith(LogSummary other) {
+        return lacksCommitOf(other) || other.lacksCommitOf(this) || history.hasTermConflict(other.history);
+    }
+
+    /**
+     * For a log that continues to {@code endPosition} without a metadata entry. As in a recovered log, its commits may
+     * be of that term.
+     */
+    public LogSummary withPosition(Position endPosition) {
+        return new LogSummary(
+                formationId,
+                endPosition,
+                version,
+                history,
+                committedVersion,
+                Math.max(commitTerm, endPosition.term()),
+                brokerIds,
+                unfencedBrokerIds);
+    }
+
+    public String describeHistory() {
+        return "metadata version " + version + " of formation ID " + Long.toHexString(formationId) + " in term "
+                + position.term();
+    }
+
+    /** A log contains all that was committed before the term of its last entry, and all commits below its own. */
+    private boolean lacksCommitOf(LogSummary other) {
+        boolean mustContainCommit = position.term() > other.commitTerm || committedVersion >= other.committedVersion;
+        return other.committedVersion > 0
+                && mustContainCommit
+                && (formationId != other.formationId
+                        || !history.containsStamp(other.history.getStamp(other.committedVersion), version));
+    }
+}

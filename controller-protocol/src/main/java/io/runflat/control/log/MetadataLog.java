@@ -1,0 +1,86 @@
+package io.runflat.control.log;
+
+import io.runflat.metadata.ClusterVersion;
+import java.util.Map;
+
+/** A consensus-replicated log of opaque entries. Every call and callback happens on the controller's event loop. */
+public interface MetadataLog {
+    int NO_LEADER = -1;
+
+    /** The Raft term and index of an entry. Indexes increase but may have gaps. */
+    record Position(long term, long index) {
+        public static final Position NONE = new Position(0, -1);
+    }
+
+    /**
+     * The latest metadata that a broker has applied, now or before its restart.
+     *
+     * @param formationId 0 for a broker with empty directories
+     * @param position of the last entry that this process has received, or {@link Position#NONE}
+     */
+    record BrokerReport(int brokerId, long formationId, long version, Position position) {}
+
+    interface Listener {
+        /** Delivers each committed entry once, in order, on every member. */
+        void onCommit(Position position, byte[] entry);
+
+        /** Replaces the state with a result of {@link #createSnapshot} that includes {@code position}. */
+        void onSnapshot(Position position, byte[] snapshot);
+
+        /** Encodes the state after the last delivered entry. */
+        byte[] createSnapshot();
+
+        /** Names this member as the leader only after every entry of earlier terms was delivered. */
+        void onLeaderChange(long term, int leaderNodeId);
+    }
+
+    void start(Listener listener);
+
+    /**
+     * Proposes {@code entry} as the leader of {@code term}. Entries of one term commit in call order, and one is lost
+     * only if that leadership ends. An entry may still commit in a later term, so it must identify the state that it
+     * was computed from.
+     */
+    void append(long term, byte[] entry);
+
+    /**
+     * Like {@link #append}, in the form that release 0.1.0 reads. An entry that is too large for that form ends the
+     * leadership.
+     */
+    default void appendVersion1(long term, byte[] entry) {
+        append(term, entry);
+    }
+
+    /**
+     * A starting member whose peers cannot account for all committed entries waits for such reports, and supports no
+     * candidate below them.
+     */
+    void addBrokerReport(BrokerReport report);
+
+    /**
+     * Reports the committed metadata after each change. The member exchanges nothing with a peer whose log conflicts
+     * with it.
+     */
+    default void publishSummary(LogSummary summary) {}
+
+    /**
+     * On the leader of {@code term}, returns how long ago it was last certain that no later term had a leader, or
+     * {@link Long#MAX_VALUE} if it never was.
+     */
+    long getQuorumAgeNanos(long term);
+
+    /** Returns the highest cluster version that every member is known to support. */
+    default int getSupportedClusterVersion() {
+        return ClusterVersion.LATEST;
+    }
+
+    /**
+     * On the leader, the last index that each member is known to hold, by node ID. It is -1 before a member has
+     * answered.
+     */
+    default Map<Integer, Long> getMatchIndexes() {
+        return Map.of();
+    }
+
+    void close();
+}

@@ -1,0 +1,176 @@
+package io.runflat.control.log;
+
+import io.runflat.common.EventLoop;
+import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.MetadataRecord;
+import io.runflat.metadata.MetadataState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the records of one term into log entries.
+ *
+ * <p>A record takes effect in {@link #getState} at once, so the next decision does not wait for a commit. That is safe
+ * because entries of a term commit in order, and nothing that depends on this state leaves the process before it has
+ * committed. An entry holds the records of one or more whole events.
+ */
+public final class MetadataWriter {
+    private static final int MAX_UNCOMMITTED_ENTRIES = 2;
+    private static final int LARGE_BATCH_RECORDS = 10_000;
+
+    private final long term;
+    private final int branchId;
+    private final CommittedMetadata committed;
+    private final MetadataLog log;
+    private final EventLoop loop;
+    private final MetadataState state;
+    private List<MetadataRecord> batch = new ArrayList<>();
+    private long appendedVersion;
+    private MetadataHistory history;
+    private long recordCount;
+    private boolean entryRequired;
+    private @Nullable Long adminConnectionId;
+    private boolean closed;
+
+    /** {@code branchId} must be the same for all writers of {@code term}. */
+    public MetadataWriter(long term, int branchId, CommittedMetadata committed, MetadataLog log, EventLoop loop) {
+        this.term = term;
+        this.branchId = branchId;
+        this.history = committed.getHistory();
+        this.committed = committed;
+        this.log = log;
+        this.loop = loop;
+        this.state = MetadataState.create(committed.getState().createRecords());
+        this.appendedVersion = committed.getVersion();
+    }
+
+    /** The metadata including uncommitted records. Changed only by {@link #writeRecord}. */
+    public MetadataState getState() {
+        return state;
+    }
+
+    public void writeRecord(MetadataRecord record) {
+        state.applyRecord(record);
+        advanceVersion();
+        batch.add(record);
+        recordCount++;
+    }
+
+    /** Gives the current event a version of its own, even if it writes no record. */
+    public void advanceVersion() {
+        if (!entryRequired) {
+            entryRequired = true;
+            loop.execute(this::flushBatch);
+        }
+    }
+
+    /** Tells the brokers that the current entry applies an admin request. */
+    public void markAdminChange(@Nullable Long connectionId) {
+        adminConnectionId =
+                connectionId != null && (adminConnectionId == null || adminConnectionId.equals(connectionId))
+                        ? connectionId
+                        : CommittedMetadata.ANY_CONNECTION_ID;
+    }
+
+    /** Adds an entry, by which a recovered log proves the current commits; see {@link LogSummary#conflictsWith}. */
+    public void recordCommittedVersion() {
+        if (state.getClusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS) {
+            advanceVersion();
+        }
+    }
+
+    /** Appends the batch, unless it is small and can grow while earlier entries commit. Call between events. */
+    public void flushBatch() {
+        boolean hasCapacity = appendedVersion - committed.getVersion() < MAX_UNCOMMITTED_ENTRIES;
+        if (!closed && entryRequired && (hasCapacity || isBatchLarge())) {
+            appendBatch(/* acceptedLossVersion= */ 0);
+        }
+    }
+
+    /**
+     * Appends the batch as the entry that accepts the loss of the versions up to {@code version}, and closes this
+     * writer.
+     */
+    public void acceptLoss(long version) {
+        appendBatch(version);
+        close();
+    }
+
+    private void appendBatch(long acceptedLossVersion) {
+        appendedVersion++;
+        CommittedMetadata.Origin origin = null;
+        if (state.getClusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS) {
+            origin = new CommittedMetadata.Origin(
+                    branchId, committed.getVersion(), acceptedLossVersion, adminConnectionId);
+            history = history.addEntry(term, new VersionStamp(appendedVersion, branchId));
+        }
+        byte[] entry = CommittedMetadata.encodeEntry(state.getClusterVersion(), term, appendedVersion, batch, origin);
+        batch = new ArrayList<>();
+        entryRequired = false;
+        adminConnectionId = null;
+        if (state.getClusterVersion() == 1) {
+            log.appendVersion1(term, entry);
+        } else {
+            log.append(term, entry);
+        }
+    }
+
+    /** Returns whether the log, including the uncommitted entries of this writer, continues from {@code stamp}. */
+    public boolean containsStamp(VersionStamp stamp) {
+        return history.containsStamp(stamp, appendedVersion);
+    }
+
+    public boolean hasAcceptedLoss() {
+        return history.acceptedLossVersion() > 0;
+    }
+
+    public boolean isBatchLarge() {
+        return batch.size() >= LARGE_BATCH_RECORDS;
+    }
+
+    public long getTerm() {
+        return term;
+    }
+
+    /** The number of records written in this term. */
+    public long getRecordCount() {
+        return recordCount;
+    }
+
+    public long getAppendedVersion() {
+        return appendedVersion;
+    }
+
+    /** The version that will contain every record written so far. */
+    public long getWrittenVersion() {
+        return entryRequired ? appendedVersion + 1 : appendedVersion;
+    }
+
+    public long getCommittedVersion() {
+        return committed.getVersion();
+    }
+
+    public long getCommittedIndex() {
+        return committed.getPosition().index();
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    public void close() {
+        closed = true;
+    }
+
+    /** See {@link MetadataLog#getSupportedClusterVersion}. */
+    public int getSupportedClusterVersion() {
+        return log.getSupportedClusterVersion();
+    }
+
+    /** See {@link MetadataLog#getMatchIndexes}. */
+    public Map<Integer, Long> getMatchIndexes() {
+        return log.getMatchIndexes();
+    }
+}

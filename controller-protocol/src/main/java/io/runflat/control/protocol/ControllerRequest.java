@@ -1,0 +1,24 @@
+package io.runflat.control.protocol;
+
+/** A request whose response is a record of type {@code R}. */
+public sealed interface ControllerRequest<R>
+        permits AllocateProducerIdsRequest,
+                AlterBrokerConfigsRequest,
+                AlterCredentialsRequest,
+                AlterPartitionsRequest,
+                AlterQuotasRequest,
+                AlterReassignmentsRequest,
+                AlterTopicConfigsRequest,
+                CreateAclsRequest,
+                CreatePartitionsRequest,
+                CreateTopicsRequest,
+                DeleteAclsRequest,
+                DeleteTopicsRequest,
+                DescribeQuorumRequest,
+                ElectLeadersRequest,
+                RegisterBrokerRequest,
+                ReportPositionsRequest,
+                UnregisterBrokerRequest {
+    /** Creates the response for a request that was rejected as a whole or whose outcome is unknown. */
+    R createErrorResponse(ControllerError error);
+}

@@ -1,0 +1,39 @@
+package io.runflat.control.protocol;
+
+import io.runflat.common.Endpoint;
+import io.runflat.common.PartitionId;
+import io.runflat.common.codec.WireTag;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Asks for the active controller's view of the quorum and of the brokers' sessions. */
+@WireTag(11)
+public record DescribeQuorumRequest() implements ControllerRequest<DescribeQuorumRequest.Response> {
+
+    /** {@code idleTimeMs} is the time since the last heartbeat, or since the controller became active. */
+    public record BrokerSession(int brokerId, boolean fenced, long appliedVersion, long idleTimeMs) {}
+
+    /**
+     * @param committedIndex the Raft index of the entry that produced {@code metadataVersion}
+     * @param stalledPartitions those that cannot commit although the metadata allows it
+     * @param searchAwaitedBrokers those, registered or not, for which the log searches wait
+     */
+    public record Response(
+            ControllerError error,
+            int leaderId,
+            long term,
+            long committedIndex,
+            long metadataVersion,
+            Map<Integer, Endpoint> voters,
+            List<BrokerSession> brokers,
+            int placementWidth,
+            @Nullable Map<Integer, Long> matchIndexes,
+            @Nullable List<PartitionId> stalledPartitions,
+            @Nullable List<Integer> searchAwaitedBrokers) {}
+
+    @Override
+    public Response createErrorResponse(ControllerError error) {
+        return new Response(error, -1, -1, -1, -1, Map.of(), List.of(), 0, null, null, null);
+    }
+}

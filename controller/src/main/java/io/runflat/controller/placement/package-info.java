@@ -1,5 +1,0 @@
-/** Chooses the brokers and directories of replicas. Reads the metadata and writes no records. */
-@NullMarked
-package io.runflat.controller.placement;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,346 @@
+package io.runflat.kafka.connection;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.EventLoop;
+import io.runflat.common.MalformedDataException;
+import io.runflat.common.ScheduledTask;
+import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.codec.RequestDecoder;
+import io.runflat.kafka.codec.RequestFrameDecoder;
+import io.runflat.kafka.memory.ClientMemory.Pool;
+import io.runflat.kafka.memory.ReadAdmission;
+import io.runflat.kafka.memory.ReadBufferAllocator;
+import io.runflat.kafka.security.ClientSession;
+import io.runflat.transport.tls.TlsErrors;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the requests of one {@link ClientConnection}, on its event loop. It dispatches requests in arrival order and in
+ * turns of bounded length, without waiting for earlier responses except as {@link RequestClass} says. During
+ * authentication it dispatches one request at a time. It stops reading while a limit is reached or a quota mutes it.
+ */
+public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
+
+    private static final long MEMORY_RETRY_MS = 5;
+
+    /** A turn ends after this many requests, or with the request that reaches {@link #MAX_TURN_BYTES}. */
+    private static final int MAX_TURN_REQUEST_COUNT = 16;
+
+    private static final int MAX_TURN_BYTES = 16 * 1024;
+
+    /** Reading pauses while this much input waits for its turn. */
+    private static final int MAX_QUEUED_INPUT_BYTES = 1 << 20;
+
+    private final ClientConnection connection;
+    private final Channel channel;
+    private final EventLoop loop;
+    private final ConnectionLimits limits;
+    private final ClientSession session;
+    private final ConnectionPacer pacer;
+    private final RequestFrameDecoder.SizeRange requestSizes;
+    private final RequestFrameDecoder frames;
+    private final ResponseQueue responses;
+    private final ReadAdmission readAdmission;
+    private final ConnectionTimeouts timeouts;
+    private final RequestDispatcher dispatcher;
+    private final MetadataRefreshTrigger metadataRefreshTrigger;
+    private final Runnable startTask = this::startDispatching;
+    private final Runnable turnTask = this::runTurn;
+
+    private @Nullable ScheduledTask timeoutCheck;
+    private @Nullable ScheduledTask authenticationCheck;
+    private @Nullable ScheduledTask unmuteTask;
+    private boolean started;
+    private boolean memoryRetryScheduled;
+    private boolean turnScheduled;
+
+    public ConnectionHandler(ClientConnection connection, ApiRegistry registry, ConnectionPacer pacer) {
+        this.connection = connection;
+        this.channel = connection.getChannel();
+        this.loop = connection.getShard().getLoop();
+        this.limits = connection.getLimits();
+        this.session = connection.getSession();
+        this.pacer = pacer;
+        this.requestSizes = new RequestFrameDecoder.SizeRange(
+                RequestFrameDecoder.MIN_FRAME_BYTES, limits.maxRequestBytes(), "socket.request.max.bytes");
+        this.frames = new RequestFrameDecoder(channel.alloc(), limits.getBudget(Pool.REQUESTS));
+        this.responses = new ResponseQueue(connection, this::onResponsesWritten, this::onResponseSent);
+        this.readAdmission = new ReadAdmission(limits.memory(), connection.getHeldBatches());
+        this.timeouts = new ConnectionTimeouts(limits, loop.getClock());
+        this.dispatcher =
+                new RequestDispatcher(connection, registry, responses, frames::getQueuedBytes, this::resumeDispatching);
+        this.metadataRefreshTrigger = new MetadataRefreshTrigger(connection, responses);
+        connection.setCloseListener(this::releaseResources);
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        channel.config()
+                .setRecvByteBufAllocator(new ReadBufferAllocator(limits.getBudget(Pool.REQUESTS), this::onSocketRead));
+        pacer.scheduleStart(startTask);
+    }
+
+    private void onSocketRead(int byteCount, boolean isBufferFull) {
+        connection.recordSocketRead(byteCount, isBufferFull, frames.getPartialFrameSize() > 0);
+    }
+
+    /** The timeouts exclude the wait for this call. */
+    private void startDispatching() {
+        started = true;
+        timeouts.recordActivity();
+        timeoutCheck = loop.schedulePeriodic(timeouts.getCheckIntervalMs(), this::checkTimeouts);
+        if (!session.isAuthenticated()) {
+            authenticationCheck =
+                    loop.scheduleMs(session.getLimits().authenticationTimeoutMs(), this::checkAuthentication);
+        }
+        resumeDispatching();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf input = (ByteBuf) message;
+        if (connection.isClosed()) {
+            input.release();
+            return;
+        }
+        timeouts.recordActivity();
+        connection.recordRead(input.readableBytes());
+        frames.addInput(input);
+        if (isInputLimitReached()) {
+            channel.config().setAutoRead(false);
+        }
+        resumeDispatching();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        startDraining();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        String tlsProblem = TlsErrors.findDescription(cause);
+        if (tlsProblem != null || cause instanceof IOException) {
+            LOG.debug(
+                    "Connection from {} failed: {}",
+                    channel.remoteAddress(),
+                    tlsProblem != null ? tlsProblem : cause.toString());
+            var _ = channel.close();
+        } else {
+            LOG.error(
+                    "Unexpected error on the connection from {}; report this as a bug", channel.remoteAddress(), cause);
+            connection.closeChannel(cause.toString());
+        }
+    }
+
+    /** See {@link MetadataRefreshTrigger}. Thread-safe. */
+    public void triggerMetadataRefresh(int randomValue) {
+        loop.execute(() -> metadataRefreshTrigger.scheduleTrigger(randomValue));
+    }
+
+    /** See {@link LingeringClose}. Thread-safe. */
+    public CompletableFuture<Void> closeForShutdown() {
+        CompletableFuture<Void> completion = new CompletableFuture<>();
+        loop.execute(() ->
+                LingeringClose.closeConnection(connection, responses, metadataRefreshTrigger.hasFetched(), completion));
+        return completion;
+    }
+
+    /**
+     * A large response that the client does not read holds memory that others may need before the next periodic check.
+     */
+    private void onResponsesWritten(boolean hasLargeUnreadResponse) {
+        if (hasLargeUnreadResponse) {
+            loop.scheduleMs(ConnectionTimeouts.OTHER_RESPONSE_TIMEOUT_MS, this::checkTimeouts);
+        }
+        resumeDispatching();
+    }
+
+    private void onResponseSent() {
+        timeouts.recordActivity();
+        resumeDispatching();
+    }
+
+    /** Schedules a turn, unless it could neither dispatch a request nor change whether the socket is read. */
+    private void resumeDispatching() {
+        boolean hasWork = frames.getQueuedBytes() > 0
+                || !dispatcher.isIdle()
+                || connection.isDraining()
+                || !channel.config().isAutoRead();
+        if (hasWork && !turnScheduled && !connection.isClosed()) {
+            turnScheduled = true;
+            connection.getLoopFlow().execute(turnTask);
+        }
+    }
+
+    private void runTurn() {
+        turnScheduled = false;
+        int requestCount = 0;
+        int byteCount = 0;
+        while (!connection.isClosed()
+                && (connection.isDraining() || canDispatch())
+                && dispatcher.dispatchPendingFrame()) {
+            if (frames.getQueuedBytes() > 0
+                    && (requestCount == MAX_TURN_REQUEST_COUNT || byteCount >= MAX_TURN_BYTES)) {
+                resumeDispatching();
+                return;
+            }
+            ByteBuf frame = pollFrame();
+            if (frame == null) {
+                break;
+            }
+            requestCount++;
+            byteCount += frame.readableBytes();
+            if (!session.expectsRawToken()) {
+                metadataRefreshTrigger.recordRequest(RequestDecoder.getApiKey(frame));
+            }
+            dispatcher.addFrame(frame);
+        }
+        frames.compactInputs();
+        dispatcher.compactPendingFrame();
+        if (connection.isDraining() && dispatcher.isIdle()) {
+            connection.markClosed();
+        } else if (!connection.isClosed()) {
+            if (frames.getPartialFrameSize() > 0) {
+                timeouts.recordPartialFrame();
+            }
+            channel.config().setAutoRead((canDispatch() && dispatcher.isIdle() && hasReadMemory()) || canReadAhead());
+            connection.setReading(channel.config().isAutoRead());
+        }
+    }
+
+    /**
+     * Reading continues while a request waits for its quota, so that a close would be seen. A former leader otherwise
+     * does not forward the waiting batches; see {@link io.runflat.replication.ClientActivity}. With acks=0 nothing is
+     * forwarded. A commit that the coordinator holds depends on the close too.
+     */
+    private boolean canReadAhead() {
+        boolean waitsForQuota = dispatcher.getPendingBytes() > 0
+                && session.getRemainingMuteNanos() > 0
+                && !connection.hasProducedWithoutAcks();
+        return (waitsForQuota || dispatcher.isWaitingForCommit()) && !isInputLimitReached();
+    }
+
+    private boolean isInputLimitReached() {
+        return frames.getQueuedBytes() >= MAX_QUEUED_INPUT_BYTES
+                || limits.getBudget(Pool.REQUESTS).isExhausted();
+    }
+
+    /** A producer with acks=0 may close right after its last write, so received requests still count. */
+    private void startDraining() {
+        if (session.isAuthenticated() && !session.hasExchange()) {
+            connection.markDraining();
+            responses.scheduleWrite();
+            resumeDispatching();
+        } else {
+            connection.markClosed();
+        }
+    }
+
+    private boolean canDispatch() {
+        if (!started || metadataRefreshTrigger.isClosing()) {
+            return false;
+        }
+        if (!session.isAuthenticated() || session.hasExchange()) {
+            return responses.isEmpty() && responses.hasCapacity();
+        }
+        long muteNanos = session.getRemainingMuteNanos();
+        if (muteNanos > 0 && unmuteTask == null) {
+            unmuteTask = loop.scheduleNanos(muteNanos, () -> {
+                unmuteTask = null;
+                timeouts.recordActivity();
+                resumeDispatching();
+            });
+        }
+        return (muteNanos == 0 || session.getMuteExemption().admitsRequest(muteNanos, responses.getRequestCount()))
+                && responses.hasCapacity();
+    }
+
+    private RequestFrameDecoder.SizeRange getFrameSizes() {
+        return session.isAuthenticated()
+                ? requestSizes
+                : new RequestFrameDecoder.SizeRange(
+                        session.expectsRawToken() ? 1 : RequestFrameDecoder.MIN_FRAME_BYTES,
+                        session.getLimits().maxUnauthenticatedRequestBytes(),
+                        "sasl.server.max.receive.size");
+    }
+
+    private void checkAuthentication() {
+        if (!session.isAuthenticated()) {
+            connection.closeChannel("not authenticated within connection.authentication.timeout.ms="
+                    + session.getLimits().authenticationTimeoutMs());
+        }
+    }
+
+    private @Nullable ByteBuf pollFrame() {
+        if (connection.isClosed()) {
+            return null;
+        }
+        ByteBuf frame = null;
+        try {
+            frame = frames.pollFrame(getFrameSizes());
+            connection.getArrivals().recordConsumption(frames.getQueuedBytes());
+        } catch (MalformedDataException e) {
+            connection.closeChannel(String.valueOf(e.getMessage()));
+        }
+        if (frame != null) {
+            timeouts.recordCompleteFrame();
+            readAdmission.releaseOvercommit();
+        }
+        return frame;
+    }
+
+    private boolean hasReadMemory() {
+        boolean admitted = readAdmission.tryAdmitRead(!responses.isEmpty(), frames.getPartialFrameSize());
+        if (!admitted && !memoryRetryScheduled) {
+            CodeProbes.recordHit("kafka.request_memory_exhausted");
+            memoryRetryScheduled = true;
+            loop.scheduleMs(MEMORY_RETRY_MS, () -> {
+                memoryRetryScheduled = false;
+                resumeDispatching();
+            });
+        }
+        return admitted;
+    }
+
+    private void checkTimeouts() {
+        if (!channel.isOpen()) {
+            startDraining();
+            return;
+        }
+        if (!channel.config().isAutoRead() && readAdmission.hasAppendBacklog()) {
+            // The broker delays the request, and closing would make the client repeat the batches that are in flight.
+            timeouts.restartPartialFrameTimeout();
+        }
+        String reason = timeouts.findCloseReason(
+                !responses.isEmpty() || !dispatcher.isIdle() || unmuteTask != null,
+                frames.getQueuedBytes() + dispatcher.getPendingBytes(),
+                responses);
+        if (reason != null) {
+            connection.closeChannel(reason);
+        }
+    }
+
+    private void releaseResources() {
+        pacer.cancelStart(startTask);
+        // A timer would retain the closed connection.
+        Stream.of(timeoutCheck, authenticationCheck, unmuteTask)
+                .filter(Objects::nonNull)
+                .forEach(ScheduledTask::cancel);
+        dispatcher.releaseResources();
+        frames.releaseBuffers();
+        readAdmission.releaseOvercommit();
+        responses.scheduleWrite();
+    }
+}

@@ -1,0 +1,279 @@
+package io.runflat.kafka.connection;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.runflat.common.EventLoop;
+import io.runflat.control.protocol.ArrivalInterval;
+import io.runflat.control.protocol.RequestOrigin;
+import io.runflat.groups.model.CommitOrigin;
+import io.runflat.kafka.api.Permissions;
+import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.codec.BufferedRecords;
+import io.runflat.kafka.codec.RequestDecoder;
+import io.runflat.kafka.protocol.ClientSoftware;
+import io.runflat.metadata.security.QuotaKey;
+import java.net.SocketAddress;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.agrona.collections.IntArrayList;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request from its dispatch until its response is written. It is the only {@link RequestContext} that connections
+ * create, and it adds what Produce and Fetch need.
+ */
+public final class InFlightRequest implements RequestContext {
+    private final ClientConnection connection;
+    private final RequestHeaderData header;
+    private final ByteBuf frame;
+    private final IntArrayList recordRanges;
+    private final QueuedResponse queuedResponse;
+    private final Responder responder;
+    private final boolean large;
+    private final long readTimeNanos;
+    private final ArrivalInterval arrival;
+    private final long idleTimeNanos;
+    private final long idleStartVersion;
+    private final long minSendTimeNanos;
+
+    /** The thread that is running a step of {@link #runOnWorker}. */
+    private volatile @Nullable Thread workerThread;
+
+    InFlightRequest(
+            ClientConnection connection,
+            RequestDecoder.DecodedRequest decoded,
+            ByteBuf frame,
+            QueuedResponse queuedResponse,
+            Responder responder,
+            boolean large) {
+        this.connection = connection;
+        this.header = decoded.header();
+        this.frame = frame;
+        this.recordRanges = decoded.recordRanges();
+        this.queuedResponse = queuedResponse;
+        this.responder = responder;
+        this.large = large;
+        this.readTimeNanos = connection.getLastReadNanos();
+        this.arrival = connection.getArrivals().getArrival();
+        this.idleTimeNanos = connection.getIdleTimeNanos();
+        this.idleStartVersion = connection.getIdleStartVersion();
+        this.minSendTimeNanos = connection.getMinSendTimeNanos();
+    }
+
+    public ClientConnection getConnection() {
+        return connection;
+    }
+
+    /** The time of the connection's last read before the dispatch. */
+    public long getReadTimeNanos() {
+        return readTimeNanos;
+    }
+
+    /** Returns a Produce request's frame, which is valid until {@link #releaseFrame}. */
+    public ByteBuf getFrame() {
+        return frame;
+    }
+
+    /** The index in the frame of the non-null records field with this {@code ordinal}. */
+    public int getRecordsIndex(int ordinal) {
+        return frame.readerIndex() + recordRanges.getInt(2 * ordinal);
+    }
+
+    public int getRecordsLength(int ordinal) {
+        return recordRanges.getInt(2 * ordinal + 1);
+    }
+
+    /** The Produce handler calls this once, on any thread. The connection releases the frames of other APIs. */
+    public void releaseFrame() {
+        connection.releaseFrame(frame);
+    }
+
+    /** Runs {@code listener} on the connection's loop when the response leaves the queue. Call it before completing. */
+    public void setWriteListener(Runnable listener) {
+        queuedResponse.setWriteListener(listener);
+    }
+
+    /** Runs {@code listener} on the connection's loop when a later request starts to wait for this Fetch's response. */
+    public void setSuccessorListener(Runnable listener) {
+        queuedResponse.setSuccessorListener(listener);
+    }
+
+    @Override
+    public short getVersion() {
+        return header.requestApiVersion();
+    }
+
+    @Override
+    public String getClientId() {
+        return Objects.requireNonNullElse(header.clientId(), "");
+    }
+
+    @Override
+    public String getListenerName() {
+        return connection.getListenerName();
+    }
+
+    @Override
+    public SocketAddress getRemoteAddress() {
+        return connection.getChannel().remoteAddress();
+    }
+
+    @Override
+    public RequestOrigin getOrigin() {
+        return new RequestOrigin(
+                readTimeNanos,
+                arrival,
+                idleTimeNanos,
+                idleStartVersion,
+                connection.getAcceptTimeNanos(),
+                connection.getChannel()::isOpen);
+    }
+
+    @Override
+    public CommitOrigin getCommitOrigin() {
+        return new CommitOrigin(getOrigin(), connection.getCommitPeriod(), minSendTimeNanos);
+    }
+
+    @Override
+    public Object getConnectionKey() {
+        return connection.getConnectionKey();
+    }
+
+    @Override
+    public Permissions getPermissions() {
+        Permissions permissions = connection.getSession().getPermissions();
+        if (permissions.isRevoked()) {
+            responder.recordRevocation();
+        }
+        return permissions;
+    }
+
+    /** Charges a Produce request to its quota, and returns the response's {@code throttle_time_ms}. */
+    public int chargeProduceQuota() {
+        return connection
+                .getSession()
+                .chargeQuota(QuotaKey.Type.PRODUCER_BYTE_RATE, getClientId(), queuedResponse.getRequestSizeBytes());
+    }
+
+    /** Charges the records of a Fetch response to their quota, and returns its {@code throttle_time_ms}. */
+    public int chargeFetchQuota(int recordBytes) {
+        connection.getMetrics().recordFetchedBytes(recordBytes);
+        return connection.getSession().chargeQuota(QuotaKey.Type.CONSUMER_BYTE_RATE, getClientId(), recordBytes);
+    }
+
+    @Override
+    public EventLoop getLoop() {
+        return connection.getShard().getLoop();
+    }
+
+    @Override
+    public void runStep(Runnable step) {
+        responder.runStep(step);
+    }
+
+    @Override
+    public void runOnWorker(Runnable step) {
+        connection.getWorkerFlow().execute(() -> {
+            workerThread = Thread.currentThread();
+            runStep(step);
+            workerThread = null;
+        });
+    }
+
+    @Override
+    public void runOnShard(int shardIndex, Runnable step) {
+        connection.getWorkers().createBackgroundFlow(shardIndex).execute(() -> runStep(step));
+    }
+
+    @Override
+    public void buildResponse(int itemCount, Supplier<ApiMessage> builder) {
+        if (isOnWorker() || (!large && itemCount <= MAX_INLINE_ITEM_COUNT)) {
+            runStep(() -> sendResponse(builder.get()));
+        } else {
+            runOnWorker(() -> sendResponse(builder.get()));
+        }
+    }
+
+    @Override
+    public boolean tryReserveHeap(long byteCount) {
+        return responder.tryReserveHeap(byteCount);
+    }
+
+    @Override
+    public void releaseRequestHeap() {
+        header.setClientId(null);
+        responder.releaseRequestHeap();
+    }
+
+    @Override
+    public void setCloseListener(Runnable listener) {
+        ChannelFuture closeFuture = connection.getChannel().closeFuture();
+        ChannelFutureListener closeListener = _ -> listener.run();
+        setWriteListener(() -> closeFuture.removeListener(closeListener));
+        closeFuture.addListener(closeListener);
+    }
+
+    @Override
+    public void sendResponse(ApiMessage response) {
+        if (queuedResponse.getRequestClass().carriesRecords()) {
+            sendResponse(response, 0);
+        } else if (large && !isOnWorker()) {
+            runOnWorker(() -> sendResponse(response));
+        } else {
+            new ResponseAdmission(connection, responder).admitResponse(response, isOnWorker());
+        }
+    }
+
+    @Override
+    public void sendEncodedResponse(byte[] body) {
+        new ResponseAdmission(connection, responder).admitEncodedResponse(body);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private boolean isOnWorker() {
+        return workerThread == Thread.currentThread();
+    }
+
+    /** {@code smallRangeBytes} is the sum of {@link BufferedRecords#getSmallRangeBytes} over the response. */
+    public void sendResponse(ApiMessage response, int smallRangeBytes) {
+        responder.encodeResponse(response, smallRangeBytes, null);
+    }
+
+    /** Completes the request and then closes the connection. */
+    void sendLastResponse(ApiMessage response, String closeReason) {
+        responder.encodeResponse(response, 0, closeReason);
+    }
+
+    /** Completes a SASL token that arrived without a Kafka header. */
+    void sendRawToken(byte[] token) {
+        responder.sendFrame(connection
+                .getChannel()
+                .alloc()
+                .directBuffer()
+                .writeInt(token.length)
+                .writeBytes(token));
+    }
+
+    /** Completes a Produce request with {@code acks=0}. */
+    public void omitResponse() {
+        responder.omitResponse();
+    }
+
+    @Override
+    public ClientSoftware getClientSoftware() {
+        return ClientSoftware.getSoftware(connection.getChannel());
+    }
+
+    @Override
+    public void closeConnection(String reason) {
+        responder.closeConnection(reason);
+    }
+
+    @Override
+    public String toString() {
+        return responder.toString();
+    }
+}

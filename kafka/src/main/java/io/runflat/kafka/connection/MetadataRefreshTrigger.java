@@ -1,0 +1,80 @@
+package io.runflat.kafka.connection;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.EventLoop;
+import io.runflat.kafka.protocol.ClientSoftware;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/**
+ * Makes a client refresh its metadata, by closing its connection between two requests. An unresponsive broker closes no
+ * socket, so its clients otherwise learn of its successors only after their request timeout. Owned by the connection's
+ * loop.
+ */
+final class MetadataRefreshTrigger {
+    /**
+     * A client that lost its connections to all healthy brokers at once would send the refresh to the unresponsive one.
+     */
+    private static final int SPREAD_MS = 2_000;
+
+    /** The client gets at least this long to read the last response, which a reset could discard. */
+    private static final long POLL_INTERVAL_MS = 50;
+
+    private final ClientConnection connection;
+    private final ResponseQueue responses;
+    private final EventLoop loop;
+    private boolean hasFetched;
+    private boolean hasProduced;
+    private boolean closing;
+
+    MetadataRefreshTrigger(ClientConnection connection, ResponseQueue responses) {
+        this.connection = connection;
+        this.responses = responses;
+        this.loop = connection.getShard().getLoop();
+    }
+
+    void recordRequest(short apiKey) {
+        hasFetched |= apiKey == ApiKeys.FETCH.id;
+        hasProduced |= apiKey == ApiKeys.PRODUCE.id;
+    }
+
+    boolean hasFetched() {
+        return hasFetched;
+    }
+
+    /** While this is true no request starts, so the client's retries duplicate nothing. */
+    boolean isClosing() {
+        return closing;
+    }
+
+    /** {@code randomValue} selects the connection's delay. */
+    void scheduleTrigger(int randomValue) {
+        if (isUseful()) {
+            loop.scheduleMs(Math.floorMod(randomValue, SPREAD_MS), () -> {
+                closing = true;
+                closeWhenIdle(false);
+            });
+        }
+    }
+
+    /**
+     * A Java producer keeps waiting for its requests to the unresponsive broker, and once it knows the successors, it
+     * stops sending to those too. Records with acks=0 that are in transit would be lost.
+     */
+    private boolean isUseful() {
+        return switch (ClientSoftware.getSoftware(connection.getChannel())) {
+            case JAVA -> hasFetched;
+            case LIBRDKAFKA -> (hasFetched || hasProduced) && !connection.hasProducedWithoutAcks();
+            case KAFKA_PYTHON, KAFKAJS, OTHER -> false;
+        };
+    }
+
+    private void closeWhenIdle(boolean wasIdle) {
+        boolean isIdle = responses.isEmpty();
+        if (wasIdle && isIdle) {
+            CodeProbes.recordHit("kafka.metadata_refresh_prompted");
+            connection.closeChannel("a peer is silent, and the client must refresh its metadata");
+        } else if (connection.getChannel().isOpen()) {
+            loop.scheduleMs(POLL_INTERVAL_MS, () -> closeWhenIdle(isIdle));
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package io.runflat.kafka.connection;
+
+import io.runflat.kafka.memory.ClientMemory.Pool;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** How the requests of an API are admitted and where their handler runs. A new API is {@link #ADMIN} by default. */
+enum RequestClass {
+    PRODUCE,
+
+    /** One per connection until its response is written. */
+    FETCH,
+
+    /** Changes the connection's session, so it runs on the connection's loop. */
+    SASL,
+
+    /** The work and the response are proportional to the request. */
+    PROPORTIONAL,
+
+    /** The response can be far larger than the request. The handler moves large results to a worker. */
+    QUERY,
+
+    /** Like {@link #QUERY}, but the handler always runs on a worker. */
+    ADMIN;
+
+    static RequestClass classifyApi(short apiKey) {
+        if (!ApiKeys.hasId(apiKey)) {
+            return PROPORTIONAL;
+        }
+        return switch (ApiKeys.forId(apiKey)) {
+            case PRODUCE -> PRODUCE;
+            case FETCH -> FETCH;
+            case SASL_HANDSHAKE, SASL_AUTHENTICATE -> SASL;
+            case API_VERSIONS,
+                    INIT_PRODUCER_ID,
+                    FIND_COORDINATOR,
+                    HEARTBEAT,
+                    LEAVE_GROUP,
+                    OFFSET_COMMIT,
+                    LIST_OFFSETS,
+                    OFFSET_FOR_LEADER_EPOCH,
+                    DELETE_RECORDS -> PROPORTIONAL;
+            case METADATA, OFFSET_FETCH, JOIN_GROUP, SYNC_GROUP, DESCRIBE_CLUSTER -> QUERY;
+            default -> ADMIN;
+        };
+    }
+
+    /** Returns whether the API would invalidate or miss an earlier OffsetCommit that the coordinator still holds. */
+    static boolean mustFollowCommits(short apiKey) {
+        return apiKey == ApiKeys.JOIN_GROUP.id || apiKey == ApiKeys.LEAVE_GROUP.id || apiKey == ApiKeys.OFFSET_FETCH.id;
+    }
+
+    /**
+     * A connection has one incomplete request of these classes, so it sees the size of each response before the next.
+     */
+    boolean isExclusive() {
+        return this == QUERY || this == ADMIN;
+    }
+
+    /**
+     * Ordinary clients send large requests of these classes all the time, so they wait for memory without a timeout.
+     */
+    boolean carriesRecords() {
+        return this == PRODUCE || this == FETCH;
+    }
+
+    /** Whether a request still counts after the client has closed the connection. */
+    boolean hasEffectWithoutResponse() {
+        return this == PRODUCE || this == PROPORTIONAL;
+    }
+
+    boolean runsOnWorker(boolean isLargeRequest) {
+        return this == ADMIN || (isLargeRequest && (this == QUERY || this == PROPORTIONAL));
+    }
+
+    Pool getHeapPool() {
+        return switch (this) {
+            case PRODUCE -> Pool.PRODUCE_HEAP;
+            case FETCH -> Pool.FETCH_HEAP;
+            default -> Pool.OTHER_HEAP;
+        };
+    }
+
+    Pool getResponsePool() {
+        return this == FETCH ? Pool.RESPONSES : Pool.OTHER_RESPONSES;
+    }
+}

@@ -1,0 +1,75 @@
+package io.runflat.kafka.memory;
+
+import io.runflat.kafka.config.KafkaServerConfig;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
+
+/**
+ * The budgets for the memory that client connections cause on one broker. Work that competes for memory has separate
+ * pools, so that a pool that is exhausted delays only its own kind. docs/limits.md describes each. Thread-safe.
+ */
+public final class ClientMemory {
+    public enum Pool {
+        /** Direct memory: request frames, including the batches that wait for an append. */
+        REQUESTS,
+
+        /** Direct memory: Fetch responses until the socket has accepted them. */
+        RESPONSES,
+
+        /** Direct memory: the responses of all other APIs. */
+        OTHER_RESPONSES,
+
+        /** Heap: decoded requests, the work that they start, and their responses before encoding. */
+        PRODUCE_HEAP,
+        FETCH_HEAP,
+        OTHER_HEAP,
+
+        /** Heap: what fetch sessions keep between requests. */
+        FETCH_SESSIONS,
+
+        /** Heap: the rejected batches that connections remember, to keep the order of their retries. */
+        REJECTIONS,
+        /** Heap: the batches that timestamp lookups search. */
+        LOOKUPS,
+
+        /** Heap: encoded Metadata responses that clients share. */
+        METADATA_CACHE
+    }
+
+    private final Map<Pool, ClientMemoryBudget> budgets = new EnumMap<>(Pool.class);
+    private final AtomicLong heldBatchBytes = new AtomicLong();
+    private final AtomicLong closedConnectionBytes = new AtomicLong();
+
+    public ClientMemory(ToLongFunction<Pool> getLimitBytes) {
+        for (Pool pool : Pool.values()) {
+            budgets.put(pool, new ClientMemoryBudget(getLimitBytes.applyAsLong(pool)));
+        }
+    }
+
+    public static long computeLimitBytes(Pool pool, KafkaServerConfig config, long heapBytes) {
+        return switch (pool) {
+            case REQUESTS -> config.requestMemoryBytes();
+            case RESPONSES -> config.responseMemoryBytes();
+            case OTHER_RESPONSES -> config.responseMemoryBytes() / 2;
+            case PRODUCE_HEAP, FETCH_HEAP, OTHER_HEAP, FETCH_SESSIONS, REJECTIONS -> heapBytes / 8;
+            case LOOKUPS, METADATA_CACHE -> heapBytes / 32;
+        };
+    }
+
+    public ClientMemoryBudget getBudget(Pool pool) {
+        return Objects.requireNonNull(budgets.get(pool));
+    }
+
+    /** The part of {@link Pool#REQUESTS} that is in a {@link HeldBatchMemory}. */
+    AtomicLong getHeldBatchBytes() {
+        return heldBatchBytes;
+    }
+
+    /** The part of {@link Pool#REQUESTS} that closed connections retain while they wait for their quota. */
+    public AtomicLong getClosedConnectionBytes() {
+        return closedConnectionBytes;
+    }
+}

@@ -1,0 +1,80 @@
+package io.runflat.kafka;
+
+import static io.runflat.kafka.TestBatches.createBatch;
+import static io.runflat.kafka.TestRequests.createFetch;
+import static io.runflat.kafka.TestRequests.createPosition;
+import static io.runflat.kafka.TestRequests.createProduce;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.metadata.TopicInfo;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which connections a broker closes when a peer is unresponsive, and that this leaves no batch in doubt. */
+class MetadataRefreshTriggerTest {
+    @AutoClose
+    private final TestBroker broker = new TestBroker();
+
+    private final TopicInfo topic = broker.createTopic("events", 1);
+    private final FakePartition partition = broker.getPartition(topic, 0);
+    private final TestClient client = broker.connectClient();
+
+    @ParameterizedTest
+    @CsvSource({
+        "apache-kafka-java, fetch, true",
+        "apache-kafka-java, produce, false",
+        "librdkafka, fetch, true",
+        "confluent-kafka-go, produce, true",
+        "librdkafka, produce without acks, false",
+        "librdkafka, none, false",
+        "kgo, fetch, false"
+    })
+    void closesOnlyTheConnectionsOfClientsThatGain(String softwareName, String request, boolean isClosed) {
+        sendSoftwareName(softwareName);
+        switch (request) {
+            case "fetch" -> {
+                client.sendRequest(createFetch(topic, createPosition(0, 0)), 18);
+                client.receiveResponse(FetchResponseData.class);
+            }
+            case "produce" -> {
+                client.sendRequest(createProduce(topic, createBatch(1)), 13);
+                client.receiveResponse(ProduceResponseData.class);
+            }
+            case "produce without acks" ->
+                client.sendWithoutResponse(createProduce(topic, createBatch(1)).setAcks((short) 0), 13);
+            default -> {}
+        }
+        broker.scheduler.runForMs(10);
+        broker.server.triggerMetadataRefresh();
+        assertThat(client.isClosedWithin(2_200)).isEqualTo(isClosed);
+    }
+
+    @Test
+    void respondsToTheStartedRequestsAndStartsNoOther() {
+        sendSoftwareName("librdkafka");
+        partition.autoCommit = false;
+        client.sendRequest(createProduce(topic, createBatch(1)), 13);
+        broker.scheduler.runForMs(10);
+        broker.server.triggerMetadataRefresh();
+        assertThat(client.isClosedWithin(2_200)).isFalse();
+
+        client.sendRequest(createProduce(topic, createBatch(1)), 13);
+        broker.scheduler.runForMs(10);
+        partition.commitBatches();
+        client.receiveResponse(ProduceResponseData.class);
+        assertThat(client.isClosedWithin(200)).isTrue();
+        assertThat(partition.batches).hasSize(1);
+    }
+
+    private void sendSoftwareName(String softwareName) {
+        client.sendRequest(
+                new ApiVersionsRequestData().setClientSoftwareName(softwareName).setClientSoftwareVersion("1"), 3);
+        client.receiveResponse(ApiVersionsResponseData.class);
+    }
+}

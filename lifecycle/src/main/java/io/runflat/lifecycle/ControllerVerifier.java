@@ -1,0 +1,101 @@
+package io.runflat.lifecycle;
+
+import io.runflat.common.Clock;
+import io.runflat.common.CodeProbes;
+import io.runflat.control.log.CommittedMetadata;
+import io.runflat.control.log.VersionStamp;
+import io.runflat.control.protocol.ControllerStatus;
+import io.runflat.storage.DataDirectory;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a broker from following metadata that does not describe its data, since it would delete that data as strays.
+ */
+final class ControllerVerifier {
+    /** A controller that was just deposed has older metadata too, so that is reported only once it lasts. */
+    private static final long REPORT_INTERVAL_MS = 5_000;
+
+    private final String clusterId;
+    private final BrokerDirectories directories;
+    private final Clock clock;
+    private final Consumer<String> onRejection;
+    private final CommittedMetadata metadata;
+    private final List<VersionStamp> storedStamps;
+    private final long storedVersion;
+    private long formationId;
+    private @Nullable Long nextReportMs;
+
+    ControllerVerifier(
+            String clusterId,
+            BrokerDirectories directories,
+            CommittedMetadata metadata,
+            Clock clock,
+            Consumer<String> onRejection) {
+        this.clusterId = clusterId;
+        this.directories = directories;
+        this.clock = clock;
+        this.onRejection = onRejection;
+        this.metadata = metadata;
+        this.storedStamps = directories.getStamps();
+        this.storedVersion =
+                storedStamps.stream().mapToLong(VersionStamp::version).max().orElse(0);
+        this.formationId = directories.getFormationId();
+    }
+
+    /** The formation of the directories; for empty ones, that of the first accepted controller; before that, 0. */
+    long getFormationId() {
+        return formationId;
+    }
+
+    /** The highest metadata version that this process has received, or that a directory had when it started. */
+    long getKnownVersion() {
+        return Math.max(metadata.getVersion(), storedVersion);
+    }
+
+    /** The versions that a controller's history must contain. */
+    List<VersionStamp> getStamps() {
+        return Stream.concat(storedStamps.stream(), Stream.of(metadata.getStamp()))
+                .toList();
+    }
+
+    boolean acceptController(int nodeId, ControllerStatus status) {
+        String mismatch = findMismatch(status);
+        if (mismatch == null && status.historyRejection() == null && status.metadataVersion() >= storedVersion) {
+            formationId = status.formationId();
+            nextReportMs = null;
+            return true;
+        }
+        CodeProbes.recordHit("controller.refused_by_broker");
+        long nowMs = clock.getMonotonicMs();
+        if (nextReportMs == null) {
+            nextReportMs = mismatch == null ? nowMs + REPORT_INTERVAL_MS : nowMs;
+        }
+        if (nowMs >= nextReportMs) {
+            nextReportMs = nowMs + REPORT_INTERVAL_MS;
+            String reason = mismatch != null
+                    ? mismatch
+                    : "it has metadata version " + status.metadataVersion() + ", but log.dirs were written at version "
+                            + getKnownVersion()
+                            + ", with entries that it lacks; the controllers may have been restored from old disks. See docs/controller-quorum.md";
+            onRejection.accept("Refusing controller " + nodeId + ": " + reason + ". No data was deleted.");
+        }
+        return false;
+    }
+
+    private @Nullable String findMismatch(ControllerStatus status) {
+        if (!status.clusterId().equals(clusterId)) {
+            return "it has cluster.id=" + status.clusterId() + ", but this broker has cluster.id=" + clusterId;
+        }
+        DataDirectory directory = directories.findDirectoryOfOtherFormation(status.formationId());
+        long ownFormationId = directory == null ? formationId : directory.getFormationId();
+        if (ownFormationId == DataDirectory.NO_FORMATION_ID || ownFormationId == status.formationId()) {
+            return null;
+        }
+        return "it has formation ID " + Long.toHexString(status.formationId()) + ", but "
+                + (directory == null ? "this broker" : "directory " + directory.getPath()) + " has formation ID "
+                + Long.toHexString(ownFormationId) + "; the controllers' disks may have been wiped";
+    }
+}

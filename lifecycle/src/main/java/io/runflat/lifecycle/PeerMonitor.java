@@ -1,0 +1,290 @@
+package io.runflat.lifecycle;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.ClusterClock;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
+import io.runflat.common.ScheduledTask;
+import io.runflat.control.protocol.ControllerServices;
+import io.runflat.control.protocol.HealthReport;
+import io.runflat.control.protocol.HealthReport.Delay;
+import io.runflat.control.protocol.PeerProbe;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.ClusterVersion;
+import io.runflat.transport.Connection;
+import io.runflat.transport.ConnectionListener;
+import io.runflat.transport.Transport;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A broker's view of its peers and of its own scheduling. It supplies the {@link HealthReport} and the peers' clock
+ * readings, and finds out whether the broker is isolated. The public methods are thread-safe; the rest belongs to the
+ * control loop.
+ */
+public final class PeerMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
+    /** At this rate, a packet loss of 3% hits a link three times well within 5 s. */
+    private static final long PROBE_INTERVAL_MS = 15;
+
+    private static final long PEER_UPDATE_INTERVAL_MS = 500;
+    private static final int MAX_PROBES_PER_INTERVAL = 5;
+
+    /** A broker that resumes after a pause gets this long to renew its lease. */
+    private static final long ISOLATION_DELAY_MS = 600;
+
+    /** The clients of a broker that is only paused for a moment keep their connections. */
+    private static final long UNRESPONSIVE_PEER_DELAY_MS = 1_500;
+
+    private final int brokerId;
+    private final EventLoop loop;
+    private final Transport transport;
+    private final ClusterClock clusterClock;
+    private final ImagePublisher publisher;
+    private final Map<Integer, PeerLink> links = new ConcurrentSkipListMap<>();
+    private final Queue<PeerLink> probeOrder = new ArrayDeque<>();
+    private final List<SchedulingMonitor> schedulingMonitors = new CopyOnWriteArrayList<>();
+    private volatile Consumer<Boolean> isolationListener = _ -> {};
+    private volatile Runnable unresponsivePeerListener = () -> {};
+    private volatile Supplier<List<PartitionId>> stalledPartitionSupplier = List::of;
+    private volatile BooleanSupplier longTransferSupplier = () -> false;
+    private @Nullable ScheduledTask probeTask;
+    private ClusterImage peersImage = ClusterImage.EMPTY;
+    private Peers peers = Peers.NONE;
+    private long elapsedMs;
+    private long leaselessMs;
+    private volatile boolean isolated;
+
+    PeerMonitor(
+            int brokerId, EventLoop loop, Transport transport, ClusterClock clusterClock, ImagePublisher publisher) {
+        this.brokerId = brokerId;
+        this.loop = loop;
+        this.transport = transport;
+        this.clusterClock = clusterClock;
+        this.publisher = publisher;
+    }
+
+    public void monitorLoop(EventLoop monitoredLoop) {
+        schedulingMonitors.add(new SchedulingMonitor(monitoredLoop));
+    }
+
+    /**
+     * Returns the transport for replication, repair and forwarding. A firewall can pass established connections and
+     * drop new ones, so each connection that this transport cannot open makes the probes to that peer use a new one
+     * too.
+     */
+    public Transport createMonitoredTransport() {
+        return new MonitoredTransport(
+                transport,
+                endpoint -> loop.execute(() -> links.values().forEach(link -> link.handleConnectFailure(endpoint))));
+    }
+
+    /** Records how long a follower took to answer a message with live data. */
+    public void addReplicationDelay(int followerId, long delayNanos) {
+        PeerLink link = links.get(followerId);
+        if (link != null) {
+            link.addReplicationDelay(delayNanos);
+        }
+    }
+
+    /**
+     * Returns whether clients must use other brokers: this one has no lease from a controller, and either a peer knows
+     * that it was fenced, or no peer answers. While no controller is up, the peers answer and know nothing newer.
+     */
+    public boolean isIsolated() {
+        return isolated;
+    }
+
+    /** {@code listener} gets each change of {@link #isIsolated}, on the control loop. */
+    public void setIsolationListener(Consumer<Boolean> listener) {
+        isolationListener = listener;
+    }
+
+    /**
+     * {@code listener} runs on the control loop when a peer stays fenced after it fell unresponsive, as in a pause or a
+     * power loss.
+     */
+    public void setUnresponsivePeerListener(Runnable listener) {
+        unresponsivePeerListener = listener;
+    }
+
+    /** {@code supplier} must be thread-safe. See {@link HealthReport#stalledPartitions}. */
+    public void setStalledPartitionSupplier(Supplier<List<PartitionId>> supplier) {
+        stalledPartitionSupplier = supplier;
+    }
+
+    /** {@code supplier} must be thread-safe. See {@link HealthReport#longTransfer}. */
+    public void setLongTransferSupplier(BooleanSupplier supplier) {
+        longTransferSupplier = supplier;
+    }
+
+    public HealthReport createReport() {
+        List<PartitionId> stalledPartitions = stalledPartitionSupplier.get();
+        return new HealthReport(
+                schedulingMonitors.stream().map(SchedulingMonitor::getDelay).reduce(Delay.NONE, Delay::computeMaximum),
+                schedulingMonitors.stream()
+                        .mapToInt(SchedulingMonitor::getUsagePercent)
+                        .max()
+                        .orElse(0),
+                links.values().stream().map(PeerLink::createReport).toList(),
+                stalledPartitions.isEmpty() ? null : stalledPartitions,
+                null,
+                longTransferSupplier.getAsBoolean() ? Boolean.TRUE : null);
+    }
+
+    /** Thread-safe. */
+    void start() {
+        transport.registerService(ControllerServices.PEER_PROBES, loop, ProbeResponder::new);
+        monitorLoop(loop);
+        loop.execute(() -> probeTask = loop.schedulePeriodic(PROBE_INTERVAL_MS, this::sendProbes));
+    }
+
+    /** Called every {@link ControllerLink#TICK_MS}. */
+    void handleTick() {
+        elapsedMs += ControllerLink.TICK_MS;
+        links.values().forEach(PeerLink::handleTick);
+        if (elapsedMs % PEER_UPDATE_INTERVAL_MS == 0) {
+            updatePeers();
+        }
+        updateIsolation();
+    }
+
+    /** Probes exactly the peers that are unfenced. Brokers of the initial cluster version do not answer probes. */
+    void updateLinks() {
+        ClusterImage image = publisher.getAppliedImage();
+        for (Map.Entry<Integer, PeerLink> entry : List.copyOf(links.entrySet())) {
+            BrokerInfo peer = findProbedPeer(image, entry.getKey());
+            if (peer == null || peer.epoch() != entry.getValue().getPeerEpoch()) {
+                links.remove(entry.getKey());
+                probeOrder.remove(entry.getValue());
+                entry.getValue().close();
+                // A process that ends is fenced sooner, and its clients notice by themselves.
+                if (entry.getValue().isUnreachable()) {
+                    loop.scheduleMs(UNRESPONSIVE_PEER_DELAY_MS, () -> reportIfFenced(entry.getKey()));
+                }
+            }
+        }
+        for (int peerId : peers.brokerIds()) {
+            BrokerInfo peer = findProbedPeer(image, peerId);
+            if (peer != null && !links.containsKey(peerId)) {
+                PeerLink link = new PeerLink(brokerId, image.formationId(), peer, loop, transport, clusterClock);
+                links.put(peerId, link);
+                probeOrder.add(link);
+            }
+        }
+    }
+
+    void close() {
+        if (probeTask != null) {
+            probeTask.cancel();
+        }
+        schedulingMonitors.forEach(SchedulingMonitor::close);
+        peers = Peers.NONE;
+        updateLinks();
+    }
+
+    private void reportIfFenced(int peerId) {
+        BrokerInfo peer = publisher.getAppliedImage().brokers().get(peerId);
+        if (peer != null && peer.fenced()) {
+            unresponsivePeerListener.run();
+        }
+    }
+
+    private @Nullable BrokerInfo findProbedPeer(ClusterImage image, int peerId) {
+        BrokerInfo peer = image.brokers().get(peerId);
+        boolean isProbed = image.clusterVersion() > ClusterVersion.INITIAL
+                && peers.brokerIds().contains(peerId);
+        return isProbed && peer != null && !peer.fenced() ? peer : null;
+    }
+
+    /** This reads every partition, so it does not run for every image. */
+    @SuppressWarnings("ReferenceEquality") // Images share their unchanged parts.
+    private void updatePeers() {
+        ClusterImage image = publisher.getAppliedImage();
+        if (image.topics() != peersImage.topics() || (image != peersImage && links.size() < 2)) {
+            peersImage = image;
+            peers = Peers.findPeers(image, brokerId);
+            updateLinks();
+        }
+    }
+
+    private void sendProbes() {
+        for (int count = Math.min(probeOrder.size(), MAX_PROBES_PER_INTERVAL); count > 0; count--) {
+            PeerLink link = probeOrder.remove();
+            probeOrder.add(link);
+            link.sendProbe();
+        }
+    }
+
+    private void updateIsolation() {
+        leaselessMs = publisher.hasLease() ? 0 : leaselessMs + ControllerLink.TICK_MS;
+        String reason = leaselessMs < ISOLATION_DELAY_MS ? null : findIsolationReason();
+        if (isolated == (reason != null)) {
+            return;
+        }
+        isolated = reason != null;
+        isolationListener.accept(isolated);
+        if (isolated) {
+            CodeProbes.recordHit("controller.broker_isolated");
+            LOG.warn(
+                    "Broker {} sends its clients to other brokers: it has no lease from a controller, and {}",
+                    brokerId,
+                    reason);
+        } else {
+            LOG.info("Broker {} serves clients again", brokerId);
+        }
+    }
+
+    private @Nullable String findIsolationReason() {
+        // Metadata can still arrive on a link that is cut in one direction, but only a lease ends the isolation.
+        long version = isolated ? 0 : publisher.getAppliedImage().version();
+        if (links.values().stream().anyMatch(link -> link.hasReportedFencingSince(version))) {
+            return "a peer reports that it is fenced";
+        }
+        boolean hasLostAllPeers = !links.isEmpty() && links.values().stream().allMatch(PeerLink::isUnreachable);
+        return hasLostAllPeers && !peers.leadsAlone() ? "no peer answers" : null;
+    }
+
+    private final class ProbeResponder implements ConnectionListener {
+        private final Connection connection;
+
+        ProbeResponder(Connection connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void onMessage(ByteBuf message) {
+            PeerProbe probe = PeerProbe.CODEC.decode(message);
+            ClusterImage image = publisher.getAppliedImage();
+            BrokerInfo sender = image.brokers().get(probe.brokerId());
+            if (connection.isWritable()) {
+                ControllerServices.sendMessage(
+                        connection,
+                        PeerProbe.Response.CODEC,
+                        new PeerProbe.Response(
+                                image.formationId(),
+                                brokerId,
+                                probe.sendTimeNanos(),
+                                loop.getClock().getWallClockMs(),
+                                image.version(),
+                                sender == null || sender.fenced(),
+                                clusterClock.listSteps()));
+            }
+        }
+
+        @Override
+        public void onClosed(CloseCause cause) {}
+    }
+}

@@ -1,0 +1,128 @@
+package io.runflat.placement;
+
+import static io.runflat.metadata.PartitionInfo.NO_BROKER;
+
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.Substitute;
+import io.runflat.metadata.Substitute.Role;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the brokers of substitutes. A substitute never shares a rack with more of the other slots than its original
+ * does, so commits span as many racks as before.
+ */
+public final class SubstitutePlacer {
+    /** Few brokers mean few new replication peers. Four share a broker's writes at 25% more each. */
+    private static final int TEMPORARY_SPREAD = 4;
+
+    /** A broker that already hosts the slot's recent records is kept unless it has this many more substitutes. */
+    private static final int MEMBER_ADVANTAGE = 2;
+
+    private record Assignment(int brokerId, Role role) {}
+
+    private final MetadataState state;
+    private final Map<Assignment, Integer> substituteCounts = new HashMap<>();
+    private final Map<Integer, List<BrokerInfo>> neighborsByBroker = new HashMap<>();
+
+    /** By broker ID, with substitutes. Computed on first use, because most passes have no candidate. */
+    private final Map<Integer, Integer> replicaCounts = new HashMap<>();
+
+    /** {@code partitions} includes every partition that has a substitute. */
+    public SubstitutePlacer(MetadataState state, Collection<PartitionInfo> partitions) {
+        this.state = state;
+        for (PartitionInfo partition : partitions) {
+            partition.substitutes().forEach(substitute -> countSubstitute(substitute.brokerId(), substitute.role()));
+        }
+    }
+
+    /**
+     * Temporary substitutes go to the original's nearest neighbors in the {@link BrokerRing}. Permanent ones are spread
+     * over all brokers, because each must copy a whole log. Returns {@code NO_BROKER} if no broker qualifies.
+     */
+    public int selectBroker(PartitionInfo partition, int slot, Role role, IntPredicate isHealthy) {
+        int selectedId = neighborsByBroker.computeIfAbsent(slot, this::listNeighbors).stream()
+                .filter(broker -> canHostSlot(partition, slot, broker.id())
+                        && keepsRackSpread(partition, slot, broker)
+                        && isHealthy.test(broker.id())
+                        && (partition.replicas().contains(broker.id()) || hasReplicaCapacity(broker.id())))
+                .limit(role == Role.TEMPORARY ? TEMPORARY_SPREAD : Long.MAX_VALUE)
+                .map(BrokerInfo::id)
+                .min(Comparator.comparingInt(id -> substituteCounts.getOrDefault(new Assignment(id, role), 0)
+                        - (partition.replicas().contains(id) ? MEMBER_ADVANTAGE : 0)))
+                .orElse(NO_BROKER);
+        if (selectedId != NO_BROKER) {
+            countSubstitute(selectedId, role);
+            if (!partition.replicas().contains(selectedId)) {
+                countReplica(selectedId);
+            }
+        }
+        return selectedId;
+    }
+
+    private boolean hasReplicaCapacity(int brokerId) {
+        if (replicaCounts.isEmpty()) {
+            state.forEachPartition((_, partition) -> partition.replicas().forEach(this::countReplica));
+        }
+        return replicaCounts.getOrDefault(brokerId, 0) < BrokerHeap.getMaxReplicaCount(state, brokerId);
+    }
+
+    private void countReplica(int brokerId) {
+        replicaCounts.merge(brokerId, 1, Integer::sum);
+    }
+
+    private void countSubstitute(int brokerId, Role role) {
+        substituteCounts.merge(new Assignment(brokerId, role), 1, Integer::sum);
+    }
+
+    private static boolean canHostSlot(PartitionInfo partition, int slot, int brokerId) {
+        Substitute substitute = partition.findSubstitute(brokerId);
+        return substitute == null
+                ? !partition.replicas().contains(brokerId)
+                : substitute.originalId() == slot && substitute.role() != Role.PERMANENT;
+    }
+
+    /** The replicas before and after a reassignment count separately, since a move within a rack has it twice. */
+    public boolean keepsRackSpread(PartitionInfo partition, int slot, BrokerInfo broker) {
+        return Stream.<IntPredicate>of(
+                        id -> !partition.addingReplicas().contains(id), partition.targetReplicas()::contains)
+                .filter(slots -> slots.test(slot))
+                .allMatch(slots -> countRackConflicts(partition, slots, slot, broker.id(), broker)
+                        <= countRackConflicts(partition, slots, slot, broker.id(), state.getBroker(slot)));
+    }
+
+    /** Counts the other {@code slots} that have a member, except {@code candidateId}, in the rack of {@code broker}. */
+    private long countRackConflicts(
+            PartitionInfo partition, IntPredicate slots, int slot, int candidateId, BrokerInfo broker) {
+        String rack = broker.rack();
+        return rack == null
+                ? 0
+                : partition.replicas().stream()
+                        .filter(id -> id != candidateId
+                                && rack.equals(state.getBroker(id).rack()))
+                        .map(partition::getSlot)
+                        .filter(otherSlot -> otherSlot != slot && slots.test(otherSlot))
+                        .distinct()
+                        .count();
+    }
+
+    /** Returns the uncordoned brokers that can take a replica, in ascending distance from {@code brokerId}. */
+    private List<BrokerInfo> listNeighbors(int brokerId) {
+        List<BrokerInfo> ring = new BrokerRing(state.getBrokers()).getBrokers();
+        int origin = ring.indexOf(state.getBroker(brokerId));
+        return IntStream.range(1, ring.size())
+                .map(rank -> rank % 2 == 1 ? (rank + 1) / 2 : -rank / 2)
+                .mapToObj(distance -> ring.get(Math.floorMod(origin + distance, ring.size())))
+                .filter(broker -> ReplicaPlacer.isAvailable(broker)
+                        && !state.getBrokerOverrides().isCordoned(broker.id()))
+                .toList();
+    }
+}

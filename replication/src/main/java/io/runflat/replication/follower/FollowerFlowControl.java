@@ -1,0 +1,160 @@
+package io.runflat.replication.follower;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.Impairment;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.ShardContext;
+import io.runflat.storage.LogStore;
+
+/**
+ * Decides whether a follower takes data, from its directory's health and memory, its broker's network, and what the ISR
+ * needs.
+ */
+final class FollowerFlowControl {
+    /** Each skip of a full follower causes a compaction pass over its whole log. */
+    private static final long SKIP_INTERVAL_MS = 60_000;
+
+    private final ReplicaState replica;
+    private boolean inIsr;
+    /** The size of the batch for which the log store last had no capacity, or 0. */
+    private int rejectedBatchBytes;
+
+    private long nextSkipMs;
+
+    FollowerFlowControl(ReplicaState replica) {
+        this.replica = replica;
+        updateMembership();
+    }
+
+    void updateMembership() {
+        inIsr = replica.getInfo().isr().contains(replica.getShard().getBrokerId());
+    }
+
+    boolean isInIsr() {
+        return inIsr;
+    }
+
+    /**
+     * Outside the ISR, an unhealthy directory gets no writes, so that it frees its memory and recovers, unless the
+     * partition cannot take writes or commit its epoch marker without it, or needs it as a standby.
+     */
+    boolean shouldFollow() {
+        if (inIsr) {
+            return true;
+        }
+        if (shouldKeepLinkIdle()) {
+            CodeProbes.recordHit("replication.slow_link_kept_idle");
+            return false;
+        }
+        DirectoryHealth health = replica.getDirectory().getHealth();
+        return health == DirectoryHealth.HEALTHY
+                || (health == DirectoryHealth.FULL && isBlockingCommit())
+                || (health == DirectoryHealth.DEGRADED
+                        && (replica.getInfo().lacksWritableReplicas(replica.getShard()::findBroker)
+                                || isDegradedStandby()));
+    }
+
+    /**
+     * Returns whether the ISR depends on a member in a worse condition, which this replica must replace if that lags.
+     */
+    private boolean isDegradedStandby() {
+        ShardContext shard = replica.getShard();
+        BrokerInfo broker = shard.findBroker(shard.getBrokerId());
+        DirectoryId directoryId = replica.getDirectory().getId();
+        return broker != null
+                && shard.getImage().clusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS
+                && broker.getDirectoryHealth(directoryId) == DirectoryHealth.DEGRADED
+                && replica.getInfo().canAdmit(broker, directoryId, shard::findBroker);
+    }
+
+    /**
+     * Returns whether the batch may be appended, and remembers a rejection. A full disk takes the uncommitted batches
+     * of earlier epochs, since the leader's marker cannot commit before them. It skips the committed ones, except in
+     * the offsets topic.
+     */
+    boolean admitBatch(int batchBytes, boolean isCommitted) {
+        boolean blocksEpochMarker = (!isCommitted || replica.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME))
+                && replica.getDirectory().getHealth() == DirectoryHealth.FULL
+                && replica.getLog().getEndEpoch() < replica.getInfo().leaderEpoch();
+        if (hasCapacity(batchBytes) || (blocksEpochMarker && replica.getStore().hasMemoryCapacity(batchBytes))) {
+            return true;
+        }
+        rejectedBatchBytes = batchBytes;
+        return false;
+    }
+
+    void recordSubscription() {
+        rejectedBatchBytes = 0;
+        nextSkipMs = replica.getShard().getTimeMs() + SKIP_INTERVAL_MS;
+    }
+
+    /**
+     * Returns whether a subscription is useful. Uncommitted data may be what fills the memory, and only the leader's
+     * high watermark can release it. A follower that a commit needs subscribes even on a full disk until it has
+     * rejected a batch, since the epoch marker needs no capacity.
+     */
+    boolean canMakeProgress() {
+        return shouldFollow()
+                && (hasCapacity(rejectedBatchBytes)
+                        || hasUncommittedData()
+                        || (isBlockingCommit() && rejectedBatchBytes == 0));
+    }
+
+    /**
+     * A full follower polls the log start, and must subscribe once after a forced election to learn how far that
+     * applies.
+     */
+    boolean needsLogComparison() {
+        return replica.getDirectory().getHealth() == DirectoryHealth.FULL
+                && replica.findCommonPrefixEnd().isEmpty();
+    }
+
+    /**
+     * Returns whether a full follower should subscribe to skip to the high watermark. The records that it has missed
+     * may supersede its own, and compaction reads their keys once they are an absent range.
+     */
+    boolean needsSkip() {
+        return replica.getDirectory().getHealth() == DirectoryHealth.FULL
+                && replica.getTopic().config().isCompacted()
+                && replica.getShard().getImage().clusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS
+                && replica.getShard().getTimeMs() >= nextSkipMs
+                && !replica.getLog().getRanges().listHeldRanges().isEmpty();
+    }
+
+    /**
+     * Replication can saturate a slow link, and then the broker's heartbeats and its last responses to clients are
+     * lost. So a broker that is demoted for its network takes no data while other replicas fill every slot of the ISR.
+     */
+    private boolean shouldKeepLinkIdle() {
+        ShardContext shard = replica.getShard();
+        BrokerInfo broker = shard.findBroker(shard.getBrokerId());
+        PartitionInfo info = replica.getInfo();
+        return broker != null
+                && (broker.impairment() == Impairment.SLOW_NETWORK
+                        || broker.impairment() == Impairment.UNREACHABLE_PEERS)
+                && info.replicas().stream().allMatch(id -> info.findSlotIsrMember(id) != PartitionInfo.NO_BROKER)
+                && !info.canAdmit(broker, replica.getDirectory().getId(), shard::findBroker);
+    }
+
+    private boolean hasCapacity(int batchBytes) {
+        LogStore store = replica.getStore();
+        boolean withinLimit = inIsr ? store.hasCapacity(batchBytes) : store.hasCatchUpCapacity(batchBytes);
+        return withinLimit || (isBlockingCommit() && store.hasReserveCapacity(batchBytes));
+    }
+
+    /** Returns whether the high watermark cannot advance before this follower receives more. */
+    private boolean isBlockingCommit() {
+        PartitionInfo info = replica.getInfo();
+        return inIsr ? !hasUncommittedData() : info.lacksWritableReplicas(replica.getShard()::findBroker);
+    }
+
+    private boolean hasUncommittedData() {
+        return replica.getLog().getCommittedOffset() < replica.getLog().getEndOffset();
+    }
+}
