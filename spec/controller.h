@@ -6,7 +6,7 @@
 #define IS_RECOVERING (metadata.leader == NO_BROKER)
 #define CAN_ELECT (metadata.epoch + 1 < MAX_LEADERS)
 
-/* RecoveryElections.getRequiredIntactCount. */
+/* RecoveryPolicy.getRequiredIntactCount. */
 #ifdef NO_ADMITTED_COUNT
 #define RECOVERY_N SIZE(original_replicas)
 #else
@@ -33,7 +33,7 @@
 #define IS_QUORUM(voters) (SIZE((voters) & intact) >= RECOVERY_QUORUM)
 #endif
 
-/* RecoveryElections.hasAllCopies. `voters` have answered with no higher position than the winner's. */
+/* RecoveryPolicy.hasAllCopies. `voters` have answered with no higher position than the winner's. */
 #if !defined(FORCED_ELECTIONS)
 #define HAS_ALL_COPIES(voters) false
 #else
@@ -309,7 +309,7 @@ end:
         write_change()
     }
 
-    /* RecoveryElections: the highest intact position leads. */
+    /* RecoveryPolicy: the highest intact position leads. */
     :: d_step {
         IS_RECOVERING && CAN_ELECT && HAS(answered & CANDIDATES, broker) &&
             (IS_QUORUM(VOTERS(broker)) || HAS_ALL_COPIES(LOWER_VOTERS(broker))) ->

@@ -5,6 +5,8 @@ import io.runflat.common.LogPosition;
 import io.runflat.metadata.ReplicaCondition;
 import io.runflat.storage.EpochMarker;
 import io.runflat.storage.OffsetRange;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,16 @@ record Candidate(
         long waitedMs,
         List<EpochMarker> markers,
         boolean precedesLogSearch) {
+    /**
+     * A replica that missed a deletion of records differs only in its log start. On a tie, {@link Collections#max}
+     * keeps the first, which is the preferred replica.
+     */
+    static final Comparator<Candidate> ORDER = Comparator.comparing(Candidate::position)
+            .thenComparing(Candidate::intact)
+            .thenComparingLong(Candidate::logStartOffset)
+            .thenComparing(Candidate::complete)
+            .thenComparing(Candidate::condition, Comparator.reverseOrder());
+
     /** Returns whether {@code other} has every record of this log, apart from deletions. */
     boolean isPrefixOf(Candidate other) {
         return findCommonEndOffset(other) == position.offset();

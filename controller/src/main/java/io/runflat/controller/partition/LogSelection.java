@@ -18,9 +18,9 @@ final class LogSelection {
     /** Starts with the highest log. Each further one replaces its predecessor. */
     private final List<Candidate> selectedLogs = new ArrayList<>();
 
-    /** {@code candidates} are in descending order. */
     LogSelection(List<Candidate> candidates) {
-        for (Candidate candidate : candidates) {
+        for (Candidate candidate :
+                candidates.stream().sorted(Candidate.ORDER.reversed()).toList()) {
             if (selectedLogs.isEmpty() || replacesLog(candidate, selectedLogs.getLast())) {
                 selectedLogs.add(candidate);
             }

@@ -90,7 +90,7 @@ public final class PartitionChange {
      * A follower that committed more than a forced leader may discard its whole log, so it must not count as a copy of
      * the surviving records until it is admitted again.
      */
-    void revokeFollowerDirectories() {
+    private void revokeFollowerDirectories() {
         for (int brokerId : replicas) {
             if (brokerId != leader && !getDirectoryId(brokerId).equals(DirectoryId.NONE)) {
                 setDirectoryId(brokerId, DirectoryId.REVOKED);
@@ -227,6 +227,21 @@ public final class PartitionChange {
         recoveryMinInsyncReplicas = minInsyncReplicas;
         supersededReplicas = Stream.concat(supersededReplicas.stream(), getCurrent().getSupersedableReplicas().stream())
                 .toList();
+    }
+
+    /** Makes {@code winner} the leader and the only ISR member. */
+    void electCandidate(Candidate winner) {
+        setDirectoryId(winner.brokerId(), winner.directoryId());
+        setComplete(winner.brokerId(), winner.complete());
+        setIsr(List.of(winner.brokerId()));
+        setLeader(winner.brokerId());
+    }
+
+    /** Elects {@code winner} although its log may lack committed records. */
+    void forceCandidate(Candidate winner) {
+        electCandidate(winner);
+        markForcedElection();
+        revokeFollowerDirectories();
     }
 
     void markForcedElection() {

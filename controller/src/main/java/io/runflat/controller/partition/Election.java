@@ -1,0 +1,131 @@
+package io.runflat.controller.partition;
+
+import io.runflat.common.LogPosition;
+import io.runflat.common.PartitionId;
+import io.runflat.control.protocol.ReportPositionsRequest.Reply;
+import io.runflat.controller.partition.LogSelection.MissedDeletion;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.ReplicaCondition;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The replies and the progress of the election of one recovering partition, in one leader epoch. */
+final class Election {
+    /** A wait is logged after this time, within which brokers that start together reply. */
+    static final long WARNING_DELAY_MS = 5_000;
+
+    private record Report(long brokerEpoch, Reply reply) {}
+
+    final PartitionId partitionId;
+    final int leaderEpoch;
+
+    /** A metadata version that includes the start of this election. */
+    final long metadataVersion;
+
+    /** The time since the election first had enough intact replies, or -1. */
+    long waitedMs = -1;
+
+    /** Set while a log search waits for nothing else. */
+    @Nullable
+    MissedDeletion awaitedDeletion;
+
+    long searchedMs;
+
+    private final MetadataState state;
+    private final PartitionControl partitions;
+    private final Map<Integer, Report> reports = new TreeMap<>();
+
+    /** Outlives their reports, because a second restart overwrites the frame. */
+    private final Set<Integer> brokersWithDiscardedFrame = new HashSet<>();
+
+    private final Set<String> loggedWarnings = new HashSet<>();
+
+    Election(PartitionId partitionId, int leaderEpoch, MetadataState state, PartitionControl partitions) {
+        this.partitionId = partitionId;
+        this.leaderEpoch = leaderEpoch;
+        this.metadataVersion = partitions.getWrittenVersion();
+        this.state = state;
+        this.partitions = partitions;
+    }
+
+    void addReply(int brokerId, long brokerEpoch, Reply reply) {
+        reports.put(brokerId, new Report(brokerEpoch, reply));
+        if (Boolean.TRUE.equals(reply.discardedFrame())) {
+            brokersWithDiscardedFrame.add(brokerId);
+        }
+    }
+
+    boolean hasDiscardedFrame(int brokerId) {
+        return brokersWithDiscardedFrame.contains(brokerId);
+    }
+
+    /** Returns true at the first call with {@code warning}. */
+    boolean markWarningLogged(String warning) {
+        return loggedWarnings.add(warning);
+    }
+
+    String getPartitionName() {
+        return state.getTopic(partitionId.topicId()).getName() + "-" + partitionId.index();
+    }
+
+    List<Integer> listAskedBrokers(PartitionInfo partition) {
+        return partition.isSearchingLogs()
+                ? Stream.concat(partition.replicas().stream(), reports.keySet().stream())
+                        .distinct()
+                        .toList()
+                : partition.replicas();
+    }
+
+    /** A reply counts only while its incarnation is registered and able to lead. */
+    List<Candidate> collectCandidates(PartitionInfo partition) {
+        List<Candidate> candidates = new ArrayList<>();
+        for (int brokerId : listAskedBrokers(partition)) {
+            Report report = reports.get(brokerId);
+            BrokerInfo broker = state.findBroker(brokerId);
+            if (report != null && broker != null && report.brokerEpoch() == broker.epoch()) {
+                Reply reply = report.reply();
+                ReplicaCondition condition = ReplicaCondition.evaluateReplica(broker, reply.directoryId());
+                boolean intact = isIntact(partition, brokerId, reply);
+                if (condition.isBetterThan(ReplicaCondition.SHUTTING_DOWN)) {
+                    candidates.add(new Candidate(
+                            brokerId,
+                            reply.directoryId(),
+                            reply.position(),
+                            Objects.requireNonNullElse(reply.logStartOffset(), 0L),
+                            !Boolean.TRUE.equals(reply.incomplete()),
+                            intact,
+                            condition,
+                            reply.missingRanges(),
+                            Objects.requireNonNullElse(reply.waitedMs(), 0L),
+                            Objects.requireNonNullElse(reply.markers(), List.of()),
+                            partition.isSearchingLogs() || (!intact && precedesCompletedSearch(partition, reply))));
+                }
+            }
+        }
+        return candidates;
+    }
+
+    /** A lost decision may have deleted the log in its recorded directory, or admitted any other directory. */
+    private static boolean isIntact(PartitionInfo partition, int brokerId, Reply reply) {
+        return partition.isSearchingLogs()
+                ? !reply.position().equals(LogPosition.EMPTY)
+                : reply.directoryId().equals(partition.getDirectoryId(brokerId));
+    }
+
+    /**
+     * The epoch of a search's winner exceeds that of every log by more than {@link PartitionChange#LOST_EPOCH_MARGIN}.
+     */
+    private boolean precedesCompletedSearch(PartitionInfo partition, Reply reply) {
+        return partitions.hasAcceptedLoss()
+                && partition.forcedElectionEpoch() - reply.position().epoch() > PartitionChange.LOST_EPOCH_MARGIN;
+    }
+}

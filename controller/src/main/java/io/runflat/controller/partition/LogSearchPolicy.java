@@ -1,0 +1,119 @@
+package io.runflat.controller.partition;
+
+import io.runflat.common.DirectoryId;
+import io.runflat.metadata.PartitionInfo;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides an election after an accepted loss of metadata, when the recorded replicas may be outdated. A <em>log
+ * search</em> waits for every broker of {@link LogSearchProgress}, counts each log that has a leader epoch, and ends
+ * like a forced election, so that no log is deleted.
+ */
+final class LogSearchPolicy implements ElectionPolicy {
+    private static final Logger LOG = LoggerFactory.getLogger(LogSearchPolicy.class);
+
+    private final LogSearchProgress progress;
+
+    LogSearchPolicy(LogSearchProgress progress) {
+        this.progress = progress;
+    }
+
+    /** No timeout applies, since one absent broker may hold any number of acknowledged records. */
+    @Override
+    public @Nullable PartitionChange advanceElection(Election election, PartitionInfo partition, long elapsedMs) {
+        election.searchedMs += elapsedMs;
+        List<Candidate> candidates = election.collectCandidates(partition);
+        boolean hasAllReplies = progress.isComplete(election.metadataVersion) && hasQuorum(partition, candidates);
+        election.awaitedDeletion = hasAllReplies ? new LogSelection(candidates).findMissedDeletion() : null;
+        if (hasAllReplies && election.awaitedDeletion == null) {
+            return createForcedChange(partition, candidates, chooseWinner(partition, candidates));
+        }
+        if (election.searchedMs >= Election.WARNING_DELAY_MS) {
+            logWait(election, partition, candidates);
+        }
+        return null;
+    }
+
+    private void logWait(Election election, PartitionInfo partition, List<Candidate> candidates) {
+        if (!progress.isComplete(election.metadataVersion)) {
+            if (election.markWarningLogged("brokers")) {
+                LOG.warn(
+                        "Partition {} has no leader and waits for brokers {}, which may hold the only other copy of acknowledged records. Start them, or if their data is lost, run: runflat partition force-election --all",
+                        election.getPartitionName(),
+                        findPossibleCopies(election, partition, candidates));
+            }
+        } else if (election.awaitedDeletion != null) {
+            if (election.markWarningLogged("deletion")) {
+                LOG.warn(
+                        "Partition {} has no leader: its log search waits for the disk of broker {} to store log start offset {}",
+                        election.getPartitionName(),
+                        election.awaitedDeletion.extension().brokerId(),
+                        election.awaitedDeletion.prefix().logStartOffset());
+            }
+        } else if (election.markWarningLogged("logs")) {
+            LOG.warn(
+                    "Partition {} has no leader: every known broker has answered its log search, which has found {} of {} required logs. Start any other broker and restore any failed disk, or if there is none, run: runflat partition force-election --all",
+                    election.getPartitionName(),
+                    countIntactReplies(partition, candidates),
+                    Math.max(1, getRequiredIntactCount(partition)));
+        }
+    }
+
+    /** Every log was read from its disk and is retained, so any of them can win. */
+    @Override
+    public Candidate chooseWinner(PartitionInfo partition, List<Candidate> candidates) {
+        return new LogSelection(candidates).getWinner();
+    }
+
+    @Override
+    public PartitionChange createForcedChange(PartitionInfo partition, List<Candidate> candidates, Candidate winner) {
+        PartitionChange change = new PartitionChange(partition);
+        // The winner may need the other logs for its absent ranges.
+        change.addTemporaryReplicas(candidates.stream().map(Candidate::brokerId).toList());
+        // Only the leader can drop a replica that was ever admitted.
+        candidates.stream()
+                .filter(Candidate::intact)
+                .forEach(candidate -> change.setDirectoryId(candidate.brokerId(), DirectoryId.REVOKED));
+        // Clients may have seen later epochs than any log has, and ignore metadata with a lower one.
+        int highestEpoch =
+                Collections.max(candidates, Candidate.ORDER).position().epoch();
+        change.skipEpochsThrough(highestEpoch + PartitionChange.LOST_EPOCH_MARGIN);
+        change.forceCandidate(winner);
+        return change;
+    }
+
+    @Override
+    public List<Integer> findPossibleCopies(Election election, PartitionInfo partition, List<Candidate> candidates) {
+        return progress.findPendingBrokers(election.metadataVersion);
+    }
+
+    @Override
+    public long countIntactReplies(PartitionInfo partition, List<Candidate> candidates) {
+        return candidates.stream().filter(Candidate::intact).count();
+    }
+
+    /**
+     * A log search with too few logs waits, because lost disks may have held the others, and the IDs of further
+     * brokers. A lost entry may have completed or canceled a reassignment, which leaves fewer slots.
+     */
+    @Override
+    public int getRequiredIntactCount(PartitionInfo partition) {
+        int slotCount = (int) partition.replicas().stream()
+                .filter(brokerId -> RecoveryPolicy.hasRecordedDirectory(partition, brokerId))
+                .map(partition::getSlot)
+                .distinct()
+                .count();
+        if (!partition.targetReplicas().isEmpty()) {
+            int originalCount = partition.getAssignedReplicas().size()
+                    - partition.addingReplicas().size();
+            slotCount = Math.min(
+                    slotCount,
+                    Math.min(originalCount, partition.targetReplicas().size()));
+        }
+        return slotCount == 0 ? 0 : Math.max(1, slotCount - partition.recoveryMinInsyncReplicas() + 1);
+    }
+}
