@@ -2,7 +2,7 @@ package io.runflat.metadata;
 
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
-import io.runflat.common.codec.WireTag;
+import io.runflat.common.WireTag;
 import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.QuotaKey;
 import io.runflat.metadata.security.ScramCredential;

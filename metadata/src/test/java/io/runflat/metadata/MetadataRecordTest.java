@@ -2,7 +2,7 @@ package io.runflat.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.common.codec.WireTag;
+import io.runflat.common.WireTag;
 import org.junit.jupiter.api.Test;
 
 class MetadataRecordTest {

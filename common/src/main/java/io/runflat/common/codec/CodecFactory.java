@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
+import io.runflat.common.WireTag;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
@@ -49,7 +50,7 @@ final class CodecFactory {
     ValueCodec createCodec(Type type) {
         return switch (type) {
             case Class<?> scalar when SCALARS.containsKey(scalar) -> Objects.requireNonNull(SCALARS.get(scalar));
-            case Class<?> enumType when enumType.isEnum() -> createEnumCodec(enumType.getEnumConstants());
+            case Class<?> enumType when enumType.isEnum() -> createEnumCodec(enumType);
             case Class<?> recordType when recordType.isRecord() -> createRecordCodec(recordType);
             case Class<?> sealedType when sealedType.isSealed() -> createSealedCodec(sealedType);
             case ParameterizedType generic ->
@@ -121,10 +122,11 @@ final class CodecFactory {
                 });
     }
 
-    private static ValueCodec createEnumCodec(Object[] constants) {
+    private static <E> ValueCodec createEnumCodec(Class<E> type) {
+        EnumTags<E> tags = new EnumTags<>(type);
         return new FunctionCodec(
-                (value, output) -> ValueCodec.writeNumber(((Enum<?>) value).ordinal(), output),
-                decoder -> constants[(int) decoder.readNumber(0, constants.length - 1)]);
+                (value, output) -> ValueCodec.writeNumber(tags.getTag(type.cast(value)), output),
+                decoder -> tags.getConstant(decoder.readNumber(0, EnumTags.MAX_TAG)));
     }
 
     private static ValueCodec createListCodec(ValueCodec elementCodec) {

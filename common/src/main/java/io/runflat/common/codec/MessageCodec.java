@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.MalformedDataException;
+import io.runflat.common.WireTag;
 
 /**
  * Encodes a record, or a sealed interface of records, in a format that is derived from its declaration. Thread-safe.
@@ -12,7 +13,7 @@ import io.runflat.common.MalformedDataException;
  * boolean              one byte, 0 or 1
  * byte to long         zigzag varint
  * String, byte[]       length, then the UTF-8 or raw bytes
- * enum                 ordinal
+ * enum                 the constant's {@link WireTag}
  * List                 size, then the elements
  * Map, SortedMap       size, then the entries in ascending order of their Comparable keys
  * record               length, then the components in order
@@ -20,9 +21,10 @@ import io.runflat.common.MalformedDataException;
  * nullable component   a boolean for presence, then the value
  * </pre>
  *
- * <p>A later version may append enum constants, add tags, and append {@code @Nullable} components to a record: an older
- * reader skips those components, and a newer reader gets null for them. Recursive types are rejected, so decoding needs
- * bounded stack, and its memory is proportional to the input. Decoded collections are unmodifiable.
+ * <p>A later version may add tags, and append {@code @Nullable} components to a record: an older reader skips those
+ * components, and a newer reader gets null for them. Recursive types are rejected, so decoding needs bounded stack, and
+ * its memory is proportional to the input. Decoded collections are unmodifiable. {@code spec/schema.txt} lists every
+ * such format, and a test compares it with the declarations.
  */
 public final class MessageCodec<T> {
     private static final ClassValue<ValueCodec> CODECS = new ClassValue<>() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.runflat.common.MalformedDataException;
+import io.runflat.common.WireTag;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -14,8 +15,21 @@ import org.junit.jupiter.api.Test;
 
 class MessageCodecTest {
     enum Color {
-        RED,
-        GREEN
+        @WireTag(1)
+        GREEN,
+        @WireTag(0)
+        RED
+    }
+
+    enum Untagged {
+        ONLY
+    }
+
+    enum Ambiguous {
+        @WireTag(3)
+        FIRST,
+        @WireTag(3)
+        SECOND
     }
 
     sealed interface Shape {
@@ -88,7 +102,19 @@ class MessageCodecTest {
     }
 
     @Test
-    void rejectsUnknownTagOrdinalAndOversizedLength() {
+    void encodesEnumConstantsByTagRatherThanByOrder() {
+        assertThat(MessageCodec.create(Color.class).encode(Color.GREEN)).containsExactly(2);
+        assertThat(MessageCodec.create(Color.class).decode(new byte[] {0})).isEqualTo(Color.RED);
+    }
+
+    @Test
+    void rejectsEnumWithoutUniqueTags() {
+        assertThatThrownBy(() -> MessageCodec.create(Untagged.class)).hasMessageContaining("Untagged.ONLY");
+        assertThatThrownBy(() -> MessageCodec.create(Ambiguous.class)).hasMessageContaining("Ambiguous.SECOND");
+    }
+
+    @Test
+    void rejectsUnknownTagAndOversizedLength() {
         for (String hex : List.of("060200", "04060001" + "04", "040afeffffff0f", "040602ff00")) {
             assertThatThrownBy(() -> MessageCodec.create(Shape.class)
                             .decode(HexFormat.of().parseHex(hex)))

@@ -1,6 +1,6 @@
 package io.runflat.control.protocol;
 
-import io.runflat.common.codec.WireTag;
+import io.runflat.common.WireTag;
 
 /** Reserves a block of producer IDs. No ID is ever in two blocks. */
 @WireTag(10)

@@ -2,7 +2,7 @@ package io.runflat.control.protocol;
 
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
-import io.runflat.common.codec.WireTag;
+import io.runflat.common.WireTag;
 import io.runflat.metadata.PartitionInfo;
 import java.util.Collections;
 import java.util.List;
@@ -15,22 +15,27 @@ public record AlterPartitionsRequest(int brokerId, long brokerEpoch, List<Propos
 
     public enum Action {
         /** Only changes the ISR. With an unchanged ISR, it invalidates earlier proposals whose outcome is unknown. */
+        @WireTag(0)
         CHANGE_ISR,
         /** The leader has drained: elects the handover target. The ISR is unchanged. */
+        @WireTag(1)
         COMPLETE_HANDOVER,
         /**
          * Replaces the replicas with the target replicas. The ISR is a subset of them; a removed leader is replaced.
          */
+        @WireTag(2)
         COMPLETE_REASSIGNMENT,
         /**
          * Every committed record is durable on {@code minInsyncReplicas} ISR members, so recovery may rely on that
          * many. The ISR is unchanged.
          */
+        @WireTag(3)
         CONFIRM_MIN_INSYNC_REPLICAS,
         /**
          * Drops {@link PartitionInfo#getReleasableReplicas}: {@code minInsyncReplicas} ISR members hold every committed
          * record durably and without a gap. The ISR is unchanged. Requires cluster version 2.
          */
+        @WireTag(4)
         RELEASE_REPLICAS
     }
 

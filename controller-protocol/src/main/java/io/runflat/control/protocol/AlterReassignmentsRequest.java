@@ -1,7 +1,7 @@
 package io.runflat.control.protocol;
 
 import io.runflat.common.PartitionId;
-import io.runflat.common.codec.WireTag;
+import io.runflat.common.WireTag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

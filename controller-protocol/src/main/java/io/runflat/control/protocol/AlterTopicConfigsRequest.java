@@ -1,7 +1,7 @@
 package io.runflat.control.protocol;
 
 import io.runflat.common.TopicId;
-import io.runflat.common.codec.WireTag;
+import io.runflat.common.WireTag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +10,15 @@ import org.jspecify.annotations.Nullable;
 public record AlterTopicConfigsRequest(List<Topic> topics, boolean validateOnly)
         implements ControllerRequest<Outcome.Response> {
 
-    /** The ordinals are Kafka's operation codes. {@code APPEND} and {@code SUBTRACT} apply to lists. */
+    /** The tags are Kafka's operation codes. {@code APPEND} and {@code SUBTRACT} apply to lists. */
     public enum Operation {
+        @WireTag(0)
         SET,
+        @WireTag(1)
         DELETE,
+        @WireTag(2)
         APPEND,
+        @WireTag(3)
         SUBTRACT
     }
 

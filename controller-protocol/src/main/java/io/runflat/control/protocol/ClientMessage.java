@@ -1,7 +1,7 @@
 package io.runflat.control.protocol;
 
+import io.runflat.common.WireTag;
 import io.runflat.common.codec.MessageCodec;
-import io.runflat.common.codec.WireTag;
 import org.jspecify.annotations.Nullable;
 
 /** A message to the request service of a controller. */

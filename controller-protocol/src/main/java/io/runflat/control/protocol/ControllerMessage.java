@@ -1,8 +1,8 @@
 package io.runflat.control.protocol;
 
 import io.runflat.common.MalformedDataException;
+import io.runflat.common.WireTag;
 import io.runflat.common.codec.MessageCodec;
-import io.runflat.common.codec.WireTag;
 import io.runflat.control.log.CommittedMetadata;
 import io.runflat.control.log.MetadataLog;
 import java.util.List;

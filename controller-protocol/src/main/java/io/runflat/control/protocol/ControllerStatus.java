@@ -2,6 +2,7 @@ package io.runflat.control.protocol;
 
 import io.runflat.common.ClockStep;
 import io.runflat.common.Endpoint;
+import io.runflat.common.WireTag;
 import io.runflat.common.codec.MessageCodec;
 import java.util.List;
 import java.util.Map;
@@ -32,18 +33,23 @@ public record ControllerStatus(
     public static final MessageCodec<ControllerStatus> CODEC = MessageCodec.create(ControllerStatus.class);
 
     public enum Role {
+        @WireTag(0)
         STANDBY,
+        @WireTag(1)
         ACTIVE,
         /**
          * Leads the log, but a broker has seen metadata that it lacks: it was deposed, or the quorum has lost entries.
          */
+        @WireTag(2)
         OUTDATED
     }
 
     public enum HistoryRejection {
         /** The broker has applied an entry that the controller lacks. */
+        @WireTag(0)
         MISSING_ENTRIES,
         /** The broker has been running since before an accepted loss of entries, and must load the metadata again. */
+        @WireTag(1)
         RESTART_REQUIRED
     }
 

@@ -1,7 +1,7 @@
 package io.runflat.control.protocol;
 
 import io.runflat.common.TopicId;
-import io.runflat.common.codec.WireTag;
+import io.runflat.common.WireTag;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicDefaults;
 import java.util.Collections;

@@ -1,6 +1,6 @@
 package io.runflat.control.protocol;
 
-import io.runflat.common.codec.WireTag;
+import io.runflat.common.WireTag;
 import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.AclFilter;
 import java.util.Collections;

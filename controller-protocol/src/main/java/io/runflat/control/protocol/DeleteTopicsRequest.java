@@ -1,7 +1,7 @@
 package io.runflat.control.protocol;
 
 import io.runflat.common.TopicId;
-import io.runflat.common.codec.WireTag;
+import io.runflat.common.WireTag;
 import java.util.List;
 
 /** The response is sent once every unfenced broker has applied the deletion. */

@@ -2,7 +2,7 @@ package io.runflat.control.protocol;
 
 import io.runflat.common.Endpoint;
 import io.runflat.common.PartitionId;
-import io.runflat.common.codec.WireTag;
+import io.runflat.common.WireTag;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

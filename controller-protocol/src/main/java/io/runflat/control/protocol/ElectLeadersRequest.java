@@ -2,7 +2,7 @@ package io.runflat.control.protocol;
 
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
-import io.runflat.common.codec.WireTag;
+import io.runflat.common.WireTag;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.storage.OffsetRange;
 import java.util.Collections;
@@ -16,8 +16,10 @@ public record ElectLeadersRequest(Type type, List<Target> targets, boolean dryRu
 
     public enum Type {
         /** Hands leadership over to the first replica. The response is sent once the handover has ended. */
+        @WireTag(0)
         PREFERRED,
         /** Elects the highest reported position of a recovering partition, even if that may lose records. */
+        @WireTag(1)
         FORCED
     }
 

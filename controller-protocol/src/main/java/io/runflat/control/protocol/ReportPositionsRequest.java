@@ -3,7 +3,7 @@ package io.runflat.control.protocol;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
-import io.runflat.common.codec.WireTag;
+import io.runflat.common.WireTag;
 import io.runflat.storage.EpochMarker;
 import io.runflat.storage.OffsetRange;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.runflat.control.protocol;
 
-import io.runflat.common.codec.WireTag;
+import io.runflat.common.WireTag;
 
 /** Removes a broker that has no replica and no session. It is rejected in any epoch other than {@code brokerEpoch}. */
 @WireTag(13)

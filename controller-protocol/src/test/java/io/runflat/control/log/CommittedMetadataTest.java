@@ -3,8 +3,8 @@ package io.runflat.control.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.runflat.common.WireTag;
 import io.runflat.common.codec.MessageCodec;
-import io.runflat.common.codec.WireTag;
 import io.runflat.control.log.MetadataLog.Position;
 import io.runflat.metadata.ClusterVersion;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.runflat.controller.raft;
 
+import io.runflat.common.WireTag;
 import io.runflat.control.log.LogSummary;
 import io.runflat.control.log.MetadataLog.Position;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +24,13 @@ record MemberStatus(
 
     enum StorageState {
         /** The directory was new or wiped, and the member has not caught up since. */
+        @WireTag(0)
         UNINITIALIZED,
         /** The member found corrupt files and has not caught up since. */
+        @WireTag(1)
         DAMAGED,
         /** No loss is known. The directory may still be an old copy. */
+        @WireTag(2)
         INTACT
     }
 

@@ -1,5 +1,6 @@
 package io.runflat.controller.raft;
 
+import io.runflat.common.WireTag;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.control.log.LogSummary;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +20,15 @@ final class PeerProtocol {
     }
 
     enum Method {
+        @WireTag(0)
         GET_STATUS(Lane.STATUS),
+        @WireTag(1)
         REQUEST_VOTE(Lane.ELECTION),
+        @WireTag(2)
         START_ELECTION(Lane.ELECTION),
+        @WireTag(3)
         APPEND_ENTRIES(Lane.REPLICATION),
+        @WireTag(4)
         INSTALL_SNAPSHOT(Lane.REPLICATION);
 
         private final Lane lane;

@@ -1,7 +1,7 @@
 package io.runflat.groups.log;
 
 import io.runflat.common.PartitionId;
-import io.runflat.common.codec.WireTag;
+import io.runflat.common.WireTag;
 import io.runflat.groups.model.CommittedOffset;
 import io.runflat.groups.model.MemberIdentity;
 import io.runflat.groups.model.MemberProfile;

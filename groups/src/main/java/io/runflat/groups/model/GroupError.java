@@ -1,28 +1,49 @@
 package io.runflat.groups.model;
 
+import io.runflat.common.WireTag;
+
 /** The result of a group request. Each name is that of a Kafka error code. */
 public enum GroupError {
+    @WireTag(0)
     NONE,
     /** After a write, the outcome is unknown. */
+    @WireTag(1)
     NOT_COORDINATOR,
     /** After a write, the outcome is unknown. */
+    @WireTag(2)
     COORDINATOR_NOT_AVAILABLE,
+    @WireTag(3)
     COORDINATOR_LOAD_IN_PROGRESS,
     /** Only the protocol front end returns this. */
+    @WireTag(4)
     GROUP_AUTHORIZATION_FAILED,
+    @WireTag(5)
     INVALID_GROUP_ID,
+    @WireTag(6)
     INVALID_SESSION_TIMEOUT,
+    @WireTag(7)
     INCONSISTENT_GROUP_PROTOCOL,
+    @WireTag(8)
     MEMBER_ID_REQUIRED,
+    @WireTag(9)
     UNKNOWN_MEMBER_ID,
+    @WireTag(10)
     FENCED_INSTANCE_ID,
+    @WireTag(11)
     ILLEGAL_GENERATION,
+    @WireTag(12)
     REBALANCE_IN_PROGRESS,
+    @WireTag(13)
     GROUP_MAX_SIZE_REACHED,
+    @WireTag(14)
     GROUP_ID_NOT_FOUND,
+    @WireTag(15)
     NON_EMPTY_GROUP,
+    @WireTag(16)
     GROUP_SUBSCRIBED_TO_TOPIC,
+    @WireTag(17)
     OFFSET_METADATA_TOO_LARGE,
     /** The log entry for the request exceeds the size limit or {@code group.memory.bytes}. Nothing was written. */
+    @WireTag(18)
     MESSAGE_TOO_LARGE
 }

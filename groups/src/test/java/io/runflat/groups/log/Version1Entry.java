@@ -1,6 +1,6 @@
 package io.runflat.groups.log;
 
-import io.runflat.common.codec.WireTag;
+import io.runflat.common.WireTag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package io.runflat.metadata.security;
 
+import io.runflat.common.WireTag;
 import org.jspecify.annotations.Nullable;
 
 /** Selects ACLs to describe or delete. A null component matches every value. */
@@ -14,10 +15,14 @@ public record AclFilter(
     /** In the order of Kafka's codes, which start at 1. */
     public enum PatternType {
         /** Patterns of either type whose name is {@code resourceName}. */
+        @WireTag(0)
         ANY,
         /** Every pattern that applies to the resource {@code resourceName}. */
+        @WireTag(1)
         MATCH,
+        @WireTag(2)
         LITERAL,
+        @WireTag(3)
         PREFIXED
     }
 

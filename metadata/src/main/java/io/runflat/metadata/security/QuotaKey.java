@@ -1,5 +1,6 @@
 package io.runflat.metadata.security;
 
+import io.runflat.common.WireTag;
 import java.util.Comparator;
 import java.util.Locale;
 
@@ -12,7 +13,9 @@ public record QuotaKey(Selector user, Selector clientId, Type type) implements C
             .thenComparing(QuotaKey::type);
 
     public enum Type {
+        @WireTag(0)
         PRODUCER_BYTE_RATE,
+        @WireTag(1)
         CONSUMER_BYTE_RATE;
 
         public String getSettingName() {
@@ -23,10 +26,13 @@ public record QuotaKey(Selector user, Selector clientId, Type type) implements C
     /** In descending order of precedence. */
     public enum Match {
         /** The clients with one name. */
+        @WireTag(0)
         EXACT,
         /** Each name has a limit of its own. */
+        @WireTag(1)
         DEFAULT,
         /** All names share the limit. */
+        @WireTag(2)
         OMITTED
     }
 
