@@ -136,23 +136,6 @@ public final class RecordBatches {
         setAttributesAndMaxTimestamp(output, index, (short) 0, -1);
     }
 
-    /**
-     * Appends a batch with which protocol and format version 1 describe lost records. Returns its end offset, which is
-     * below {@code endOffset} if one batch cannot span that many.
-     *
-     * @param maxTimestampMs an upper bound for the lost records
-     * @param payload follows the header in place of records
-     */
-    public static long writePlaceholder(
-            ByteBuf output, int leaderEpoch, long baseOffset, long endOffset, long maxTimestampMs, ByteBuf payload) {
-        int index = output.writerIndex();
-        writeEmptyBatch(output, leaderEpoch, baseOffset, (int) Math.min(endOffset - baseOffset, Integer.MAX_VALUE));
-        output.writeBytes(payload, payload.readerIndex(), payload.readableBytes());
-        output.setInt(index + LENGTH, output.writerIndex() - index - LEADER_EPOCH);
-        setAttributesAndMaxTimestamp(output, index, PLACEHOLDER_FLAG, maxTimestampMs);
-        return getEndOffset(output, index);
-    }
-
     /** Returns whether the batch has the form that {@link #writeEmptyBatch} writes. */
     public static boolean isGap(ByteBuf buffer, int index) {
         return getSize(buffer, index) == HEADER_SIZE

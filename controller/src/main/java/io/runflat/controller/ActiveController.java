@@ -44,7 +44,6 @@ import io.runflat.controller.service.ControllerResponder;
 import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.controller.validation.RejectionException;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.transport.Transport;
@@ -131,11 +130,7 @@ final class ActiveController {
     void start() {
         if (state.getFormationId() == MetadataState.NO_FORMATION_ID) {
             writer.writeRecord(new MetadataRecord.Formation(random.nextLong(1, Long.MAX_VALUE), config.clusterId()));
-            int supportedVersion = writer.getSupportedClusterVersion();
-            // Version 1 has no such record.
-            if (supportedVersion > ClusterVersion.INITIAL) {
-                writer.writeRecord(new MetadataRecord.ClusterVersionChange(supportedVersion));
-            }
+            writer.writeRecord(new MetadataRecord.ClusterVersionChange(writer.getSupportedClusterVersion()));
         }
         lastTickMs = loop.getClock().getMonotonicMs();
         tickTask = loop.schedulePeriodic(TICK_MS, this::handleTick);

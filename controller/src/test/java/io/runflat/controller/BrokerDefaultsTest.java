@@ -3,14 +3,10 @@ package io.runflat.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.TopicId;
-import io.runflat.control.log.CommittedMetadata;
-import io.runflat.control.log.MetadataLog;
 import io.runflat.control.protocol.AlterTopicConfigsRequest.Change;
 import io.runflat.control.protocol.AlterTopicConfigsRequest.Operation;
 import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.controller.partition.SubstituteConfig;
-import io.runflat.metadata.ClusterVersion;
-import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicSetting;
@@ -88,28 +84,6 @@ class BrokerDefaultsTest {
         cluster.send(TopicControlTest.createAlteration(topicId, new Change("segment.ms", Operation.SET, "9000")));
 
         assertThat(getConfig(topicId).retentionMs()).isEqualTo(-1);
-    }
-
-    @Test
-    void reportsDefaultsAgainThatAControllerOfAnEarlierReleaseHasDropped() {
-        restartBroker(1, Map.of("retention.ms", "-1"));
-        cluster.scheduler.runForMs(1_000);
-        CommittedMetadata metadata = new CommittedMetadata();
-        for (TestLog.Entry entry : cluster.log.committed) {
-            metadata.applyEntry(new MetadataLog.Position(entry.term(), metadata.getVersion()), entry.bytes());
-        }
-        MetadataRecord.Broker registration = metadata.getState().getRegistration(1);
-        cluster.log.appendInCurrentTerm(CommittedMetadata.encodeEntry(
-                ClusterVersion.LATEST,
-                metadata.getPosition().term(),
-                metadata.getVersion() + 1,
-                List.of(new MetadataRecord.Broker(registration.info(), registration.incarnationId(), List.of()))));
-        cluster.log.setCommitsStalled(false);
-        cluster.electController(TestCluster.SECOND_CONTROLLER);
-        cluster.scheduler.runForMs(2_000);
-
-        assertThat(getConfig(topicId).retentionMs()).isEqualTo(-1);
-        assertThat(getConfig(createTopic("later", Map.of())).retentionMs()).isEqualTo(-1);
     }
 
     private void restartBroker(int brokerId, Map<String, String> defaults) {

@@ -3,12 +3,8 @@ package io.runflat.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.Endpoint;
-import io.runflat.common.PartitionId;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.control.log.CommittedMetadata;
-import io.runflat.control.protocol.AlterPartitionsRequest.Action;
-import io.runflat.control.protocol.AlterTopicConfigsRequest.Change;
-import io.runflat.control.protocol.AlterTopicConfigsRequest.Operation;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.control.protocol.Outcome;
@@ -20,9 +16,6 @@ import io.runflat.metadata.TopicInfo;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster that the previous release formed, and whose second controller still runs that release. */
 class ClusterVersionTest {
@@ -32,9 +25,11 @@ class ClusterVersionTest {
 
     private final TestCluster cluster =
             new TestCluster(4, new SubstituteConfig(true, 0, 60_000), _ -> null, created -> {
-                List<MetadataRecord> formation = List.of(new MetadataRecord.Formation(7, TestCluster.CLUSTER_ID));
-                created.log.committed.add(
-                        new TestLog.Entry(0, CommittedMetadata.encodeEntry(ClusterVersion.INITIAL, 0, 1, formation)));
+                List<MetadataRecord> formation = List.of(
+                        new MetadataRecord.Formation(7, TestCluster.CLUSTER_ID),
+                        new MetadataRecord.ClusterVersionChange(ClusterVersion.CONFIRMED_DECISIONS));
+                created.log.committed.add(new TestLog.Entry(
+                        0, CommittedMetadata.encodeEntry(ClusterVersion.CONFIRMED_DECISIONS, 0, 1, formation)));
                 created.oldEndpoints.add(OLD_CONTROLLER);
             });
 
@@ -76,72 +71,20 @@ class ClusterVersionTest {
     }
 
     @Test
-    void stoppedBrokerKeepsTheVersionAndGetsNoSubstitute() {
-        PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
+    void staysUntilAStoppedBrokerReturns() {
         cluster.crashBroker(3);
         cluster.oldEndpoints.clear();
         assertVersionStays();
-        assertThat(cluster.getPartition(partitionId).replicas()).containsExactly(1, 2, 3);
 
         cluster.restartBroker(3);
         cluster.waitUntil(() -> cluster.getImage().clusterVersion() == ClusterVersion.LATEST, 7_000);
-        cluster.crashBroker(3);
-        assertThat(cluster.getPartition(partitionId).replicas()).containsExactly(1, 2, 3, 4);
     }
 
     @Test
-    void recoveryDoesNotWaitForASupersededReplicaThatKeepsTheVersion() {
-        PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
-        cluster.crashBroker(3);
-        cluster.sendProposal(partitionId, Action.CONFIRM_MIN_INSYNC_REPLICAS, 1, 2);
-
-        assertRecoveryWithoutBroker3(partitionId);
-    }
-
-    @Test
-    @ExpectedToFail(value = "lost-broker-awaited-below-version-3", withExceptions = AssertionError.class)
-    void recoveryDoesNotWaitForAReplicaThatLeftTheIsrOfAnOldLeader() {
-        PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
-        cluster.crashBroker(3);
-
-        assertRecoveryWithoutBroker3(partitionId);
-    }
-
-    @Test
-    void compactionNeedsTheLatestVersionAndAnotherTopicThanTheOffsets() {
-        assertThat(createCompactedTopic("table").error()).isEqualTo(ControllerError.INVALID_CONFIG);
-
-        cluster.oldEndpoints.clear();
-        cluster.waitUntil(() -> cluster.getImage().clusterVersion() == ClusterVersion.LATEST, 7_000);
+    void offsetsTopicCannotBeCompacted() {
         assertThat(createCompactedTopic("table").error()).isEqualTo(ControllerError.NONE);
         assertThat(createCompactedTopic(TopicInfo.OFFSETS_TOPIC_NAME).error())
                 .isEqualTo(ControllerError.INVALID_CONFIG);
-    }
-
-    @Test
-    void createsTopicWithoutTheDefaultsThatAnOldControllerWouldReject() {
-        var defaults = new TopicDefaults(
-                1, 3, Map.of("delete.retention.ms", "86400000", "compression.type", "zstd", "segment.ms", "9"));
-        var topic = new CreateTopicsRequest.Topic("topic", 1, 3, List.of(), Map.of());
-
-        var result = cluster.send(new CreateTopicsRequest(List.of(topic), defaults, false))
-                .results()
-                .getFirst();
-
-        assertThat(result.outcome().error()).isEqualTo(ControllerError.NONE);
-        assertThat(result.topic().config().brokerDefaults()).isEqualTo(Map.of("segment.ms", "9"));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"compression.type, zstd", "flush.ms, 1", "preallocate, true", "message.timestamp.after.max.ms, 1"})
-    void rejectsSettingThatAnOldControllerWouldRejectUntilTheVersionRises(String name, String value) {
-        var request = TopicControlTest.createAlteration(
-                cluster.createPartition("topic", 1, 2, 3).topicId(), new Change(name, Operation.SET, value));
-        assertThat(cluster.send(request).outcomes().getFirst().message()).contains("requires cluster version 2");
-
-        cluster.oldEndpoints.clear();
-        cluster.waitUntil(() -> cluster.getImage().clusterVersion() == ClusterVersion.LATEST, 7_000);
-        assertThat(cluster.send(request).outcomes()).allMatch(Outcome::isSuccess);
     }
 
     private Outcome createCompactedTopic(String name) {
@@ -152,17 +95,11 @@ class ClusterVersionTest {
                 .outcome();
     }
 
-    private void assertRecoveryWithoutBroker3(PartitionId partitionId) {
-        List.of(1, 2).forEach(cluster::restartBroker);
-        List.of(1, 2).forEach(brokerId -> cluster.reportPosition(partitionId, brokerId, 0, brokerId));
-        assertVersionStays();
-        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
-    }
-
     private void assertVersionStays() {
         cluster.scheduler.runForMs(15_000);
-        assertThat(cluster.getImage().clusterVersion()).isEqualTo(ClusterVersion.INITIAL);
-        assertThat(cluster.log.committed).allMatch(entry -> getFormatVersion(entry) == ClusterVersion.INITIAL);
+        assertThat(cluster.getImage().clusterVersion()).isEqualTo(ClusterVersion.CONFIRMED_DECISIONS);
+        assertThat(cluster.log.committed)
+                .allMatch(entry -> getFormatVersion(entry) == ClusterVersion.CONFIRMED_DECISIONS);
     }
 
     private static int getFormatVersion(TestLog.Entry entry) {

@@ -66,12 +66,12 @@ class LostReplicaTest extends SubstituteFixture {
         startCluster(4);
         reassignPartition(1, 2, 4);
         changeIsr(List.of(1, 2, 3, 4), List.of(2));
-        int clusterVersion = cluster.getImage().clusterVersion();
-        assertThat(getPartition().areTargetsReady(clusterVersion)).isFalse();
+
+        assertThat(getPartition().areTargetsReady()).isFalse();
 
         cluster.crashBroker(2);
 
-        assertThat(getPartition().areTargetsReady(clusterVersion)).isTrue();
+        assertThat(getPartition().areTargetsReady()).isTrue();
         assertThat(sendProposal(Action.COMPLETE_REASSIGNMENT, List.of(1, 4), List.of(4)))
                 .isEqualTo(ControllerError.INELIGIBLE_REPLICA);
         completeReassignment();

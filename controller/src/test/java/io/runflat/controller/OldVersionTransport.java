@@ -9,7 +9,7 @@ import io.runflat.transport.Transport;
 import java.util.Set;
 import java.util.function.Function;
 
-/** Reports protocol version 1 for the outbound connections to {@code oldEndpoints}. */
+/** Reports protocol version 3 for the outbound connections to {@code oldEndpoints}. */
 record OldVersionTransport(Transport delegate, Set<Endpoint> oldEndpoints) implements Transport {
     @Override
     public Connection connect(Endpoint endpoint, String serviceName, EventLoop loop, ConnectionListener listener) {
@@ -40,7 +40,7 @@ record OldVersionTransport(Transport delegate, Set<Endpoint> oldEndpoints) imple
 
         @Override
         public int getProtocolVersion() {
-            return 1;
+            return 3;
         }
 
         @Override

@@ -92,10 +92,7 @@ final class OffsetsTopic {
             }
             waitingLookups.add(lookup);
             if (waitingLookups.size() == 1) {
-                CreateTopicsRequest request = new CreateTopicsRequest(
-                        List.of(topic),
-                        topicDefaults.omitUnsupportedSettings(shards.getImage().clusterVersion()),
-                        false);
+                CreateTopicsRequest request = new CreateTopicsRequest(List.of(topic), topicDefaults, false);
                 controller.send(request, CREATION_TIMEOUT_MS, loop, this::completeCreation);
             }
         });

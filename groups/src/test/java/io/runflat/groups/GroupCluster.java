@@ -28,7 +28,6 @@ import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.Impairment;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
@@ -88,7 +87,6 @@ public final class GroupCluster {
     private final List<FakeShard> shards = new ArrayList<>();
     private final SimulatedNetwork network;
     private boolean hasOfflinePartition;
-    private int clusterVersion = ClusterVersion.LATEST;
 
     public GroupCluster(long seed) {
         scheduler = new SimulationScheduler(seed);
@@ -185,10 +183,6 @@ public final class GroupCluster {
     /** The broker's shards receive images again. */
     public void unfreezeImage(int brokerId) {
         frozenImages.remove(brokerId);
-    }
-
-    public void setClusterVersion(int clusterVersion) {
-        this.clusterVersion = clusterVersion;
     }
 
     /** Blocks the messages of one direction. */
@@ -408,8 +402,7 @@ public final class GroupCluster {
         }
         BrokerOverrides overrides =
                 new BrokerOverrides(new TreeMap<>(Map.of(BrokerOverrides.CLUSTER_DEFAULT, defaultBrokerSettings)));
-        return new ClusterImage(
-                1, 1, brokerInfos, topics, topicsByName, SecurityImage.EMPTY, overrides, clusterVersion);
+        return new ClusterImage(1, 1, brokerInfos, topics, topicsByName, SecurityImage.EMPTY, overrides);
     }
 
     private final class FakeController implements ControllerChannel {

@@ -332,7 +332,6 @@ public final class BrokerLifecycle {
             if (phase == Phase.FOLLOWING_METADATA) {
                 peerMonitor.handleTick();
                 controllerProber.handleTick();
-                registrar.repeatIncompleteRegistration();
             }
             shutdown.handleTick(client.getActiveControllerId() != MetadataLog.NO_LEADER);
             if (!serving.isDone() && (startupMs += ControllerLink.TICK_MS) % WAITING_LOG_INTERVAL_MS == 0) {

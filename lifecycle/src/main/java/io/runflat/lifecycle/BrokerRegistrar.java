@@ -21,7 +21,6 @@ import java.util.stream.Stream;
 final class BrokerRegistrar {
     private static final long REQUEST_TIMEOUT_MS = 5_000;
     private static final long RETRY_DELAY_MS = 50;
-    private static final long REPEAT_INTERVAL_MS = 1_000;
 
     /** A rejection means that the predecessor still sends heartbeats. The retries let it finish a shutdown. */
     private static final int MAX_DUPLICATE_REJECTIONS = 300;
@@ -37,7 +36,6 @@ final class BrokerRegistrar {
     private final Consumer<String> onFatalError;
     private long incarnationId;
     private int duplicateRejectionCount;
-    private boolean isRepeating;
     private boolean closed;
 
     BrokerRegistrar(
@@ -81,28 +79,6 @@ final class BrokerRegistrar {
                 REQUEST_TIMEOUT_MS,
                 loop,
                 this::handleResponse);
-    }
-
-    /**
-     * A controller of an earlier release drops the heap size and the topic defaults whenever it writes the
-     * registration. Repeating it restores them. If this incarnation has ended meanwhile, its own epoch makes the
-     * request stale.
-     */
-    void repeatIncompleteRegistration() {
-        MetadataRecord.Broker registration = metadata.getState().findRegistration(identity.brokerId());
-        if (!closed
-                && !isRepeating
-                && registration != null
-                && registration.incarnationId() == incarnationId
-                && registration.topicDefaults() == null
-                && identity.topicDefaults() != null) {
-            isRepeating = true;
-            channel.send(
-                    createRequest(registration.info().epoch()),
-                    REQUEST_TIMEOUT_MS,
-                    loop,
-                    _ -> loop.scheduleMs(REPEAT_INTERVAL_MS, () -> isRepeating = false));
-        }
     }
 
     private RegisterBrokerRequest createRequest(long previousBrokerEpoch) {

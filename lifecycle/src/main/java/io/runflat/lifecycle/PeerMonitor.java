@@ -12,7 +12,6 @@ import io.runflat.control.protocol.HealthReport.Delay;
 import io.runflat.control.protocol.PeerProbe;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;
@@ -204,8 +203,7 @@ public final class PeerMonitor {
 
     private @Nullable BrokerInfo findProbedPeer(ClusterImage image, int peerId) {
         BrokerInfo peer = image.brokers().get(peerId);
-        boolean isProbed = image.clusterVersion() > ClusterVersion.INITIAL
-                && peers.brokerIds().contains(peerId);
+        boolean isProbed = peers.brokerIds().contains(peerId);
         return isProbed && peer != null && !peer.fenced() ? peer : null;
     }
 

@@ -5,10 +5,8 @@ package io.runflat.metadata;
  * internal protocol of the same number.
  */
 public final class ClusterVersion {
+    /** The version of stored metadata that has no {@link MetadataRecord.ClusterVersionChange}. */
     public static final int INITIAL = 1;
-
-    /** Adds incomplete replicas, substitutes, and the records and enum constants that version 1 does not know. */
-    public static final int SLOTS = 2;
 
     /** Adds the records, messages and rules of release 0.3.0, by which nodes act only on confirmed decisions. */
     public static final int CONFIRMED_DECISIONS = 3;

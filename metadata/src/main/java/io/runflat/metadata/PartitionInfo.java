@@ -265,10 +265,9 @@ public record PartitionInfo(
      * Returns whether the targets can replace the old replicas: all are complete, and all are in the ISR or the absent
      * ones are {@linkplain #canCompleteWithAbsentTargets not needed}.
      */
-    public boolean areTargetsReady(int clusterVersion) {
+    public boolean areTargetsReady() {
         return !targetReplicas.isEmpty()
-                && (getCompleteIsr().containsAll(targetReplicas)
-                        || (clusterVersion >= ClusterVersion.CONFIRMED_DECISIONS && canCompleteWithAbsentTargets()));
+                && (getCompleteIsr().containsAll(targetReplicas) || canCompleteWithAbsentTargets());
     }
 
     /**
@@ -319,9 +318,8 @@ public record PartitionInfo(
      * Returns whether only the leader's degraded disk calls for a handover. The leader then chooses its time, because a
      * move can reorder the batches of producers without idempotence.
      */
-    public boolean isHandoverDeferrable(BrokerInfo leaderInfo, int clusterVersion) {
-        return clusterVersion >= ClusterVersion.CONFIRMED_DECISIONS
-                && targetReplicas.isEmpty()
+    public boolean isHandoverDeferrable(BrokerInfo leaderInfo) {
+        return targetReplicas.isEmpty()
                 && leaderInfo.impairment() == null
                 && ReplicaCondition.evaluateReplica(leaderInfo, getDirectoryId(leader)) == ReplicaCondition.DEGRADED;
     }

@@ -297,23 +297,4 @@ public enum TopicSetting {
     public String getValueOrDefault(Map<String, String> valuesByName) {
         return valuesByName.getOrDefault(settingName, defaultValue);
     }
-
-    /** Returns whether every release that supports {@code clusterVersion} accepts this setting with {@code value}. */
-    public boolean isSupported(String value, int clusterVersion) {
-        return clusterVersion >= ClusterVersion.SLOTS
-                || switch (this) {
-                    case CLEANUP_POLICY, COMPRESSION_TYPE -> value.equals(defaultValue);
-                    case FOLLOWER_THROTTLED_REPLICAS,
-                            LEADER_THROTTLED_REPLICAS,
-                            MAX_MESSAGE_BYTES,
-                            MESSAGE_TIMESTAMP_TYPE,
-                            MIN_INSYNC_REPLICAS,
-                            RETENTION_BYTES,
-                            RETENTION_MS,
-                            SEGMENT_BYTES,
-                            SEGMENT_MS,
-                            UNCLEAN_LEADER_ELECTION_ENABLE -> true;
-                    default -> false;
-                };
-    }
 }

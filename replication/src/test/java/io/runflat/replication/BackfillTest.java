@@ -2,22 +2,15 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.runflat.common.DirectoryHealth;
-import io.runflat.common.RecordBatches;
 import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.TopicConfig;
-import io.runflat.replication.protocol.RangeRequest;
-import io.runflat.replication.protocol.RangeResponse;
 import io.runflat.storage.AbsentRange;
 import io.runflat.storage.HeldRange;
 import io.runflat.storage.LogConfig;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
-import io.runflat.storage.RangeData;
-import io.runflat.storage.WriteTimes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -219,24 +212,6 @@ class BackfillTest {
         cluster.waitUntil(third.getLog().getRanges()::isComplete);
 
         assertThat(third.readCommitted()).isEqualTo(VALUES.subList(777, RECORD_COUNT));
-    }
-
-    @Test
-    void exchangesOnlyTheFieldsOfProtocolVersion1WithAnOldPeer() {
-        RangeRequest request = new RangeRequest(TestCluster.PARTITION_ID, 5, 9, 8, RangeRequest.Purpose.BACKGROUND);
-        ByteBuf message = Unpooled.buffer();
-        request.writeTo(message, 1);
-        assertThat(message)
-                .isEqualTo(
-                        Unpooled.buffer().writeLong(1).writeLong(1).writeInt(0).writeLong(5));
-
-        ByteBuf batch = first.createBatch(7, -1, -1, -1);
-        RecordBatches.setPosition(batch, 0, 3, 5);
-        RangeData records = new RangeData.Records(batch, new OffsetRange(5, 6), Long.MAX_VALUE, WriteTimes.UNKNOWN);
-        new RangeResponse(2, 5, 3, records).writeTo(message.clear(), 1);
-        assertThat(message)
-                .isEqualTo(Unpooled.buffer().writeLong(2).writeLong(0).writeBytes(batch.slice()));
-        assertThat(RangeResponse.readFrom(message, request, 1)).isEqualTo(new RangeResponse(2, 5, 3, records));
     }
 
     private void startThird() {

@@ -95,7 +95,7 @@ class BatchContentTest {
         appendSequences(3);
         ProducerTable producers = (ProducerTable) cluster.getBroker(1).getLog().getProducerHistory();
         ByteBuf encoded = Unpooled.buffer();
-        producers.captureCommittedRows(0).encodeVersion1(encoded);
+        producers.captureCommittedRows(0).encodePiece(0, encoded, 1);
         producers.replaceWith(new ProducerTable());
         producers.decodePiece(encoded, 1, 0);
 

@@ -95,12 +95,16 @@ class FollowerFuzzTest extends FuzzTest {
                 true,
                 true,
                 FormatVersion.CURRENT,
-                fixture.follower.getLog().createSnapshot().encodePiece(0).history());
+                fixture.follower
+                        .getLog()
+                        .createSnapshot()
+                        .encodePiece(0, FormatVersion.CURRENT)
+                        .history());
         ByteBuf batches = Unpooled.buffer();
         RecordBatches.writeEmptyBatch(batches, 0, 0, 2);
         ByteBuf repair = Unpooled.buffer();
         new RangeResponse(0, 0, 0, new RangeData.Records(batches, new OffsetRange(0, 2), 2, WriteTimes.UNKNOWN))
-                .writeTo(repair, 2);
+                .writeTo(repair);
         return List.of(
                 createSeed(message -> {
                     writeData(message, streamId, 3);

@@ -7,7 +7,6 @@ import io.runflat.control.protocol.AlterPartitionsRequest.Action;
 import io.runflat.control.protocol.AlterPartitionsRequest.Admission;
 import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.control.protocol.ControllerError;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.Impairment;
 import io.runflat.replication.TestBroker.AppendResult;
 import java.util.List;
@@ -404,26 +403,6 @@ class IsrProposalTest {
         cluster.publishImage();
         cluster.commitValues(7);
         assertThat(leader.readCommitted()).containsExactly(7L);
-    }
-
-    /** Like a controller of release 0.2.0, this one raises the partition epoch and records no superseded replica. */
-    @Test
-    void belowClusterVersion3ConfirmsCopiesAndRepeatsThatEveryTenSeconds() {
-        cluster.clusterVersion = ClusterVersion.SLOTS;
-        cluster.commitValues(1);
-        cluster.getBroker(3).crash();
-        cluster.supersededReplicas = List.of();
-        cluster.proposals.clear();
-
-        for (int second = 0; second < 15; second++) {
-            cluster.commitIsr(1, 2);
-            cluster.scheduler.runForMs(1_000);
-        }
-
-        assertThat(cluster.proposals.stream()
-                        .filter(proposal -> proposal.action() == Action.CONFIRM_MIN_INSYNC_REPLICAS)
-                        .distinct())
-                .hasSize(2);
     }
 
     @Test

@@ -27,7 +27,7 @@ class LeaderFuzzTest extends FuzzTest {
     @Override
     protected List<byte[]> createSeeds() {
         ByteBuf repair = Unpooled.buffer();
-        new RangeRequest(TestCluster.PARTITION_ID, 1, 9, 2, RangeRequest.Purpose.BACKGROUND).writeTo(repair, 2);
+        new RangeRequest(TestCluster.PARTITION_ID, 1, 9, 2, RangeRequest.Purpose.BACKGROUND).writeTo(repair);
         Stream<byte[]> inputs = Stream.of(LogPosition.EMPTY, new LogPosition(0, 2), new LogPosition(0, 9))
                 .flatMap(end -> Stream.of(createConnectionInput(0, end), createConnectionInput(1, end)));
         return Stream.concat(

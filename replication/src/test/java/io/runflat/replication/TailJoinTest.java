@@ -6,7 +6,6 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.control.protocol.AlterPartitionsRequest.Action;
 import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.Impairment;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
@@ -165,15 +164,6 @@ class TailJoinTest {
         });
 
         assertThat(cluster.proposals.getLast().incompleteReplicas()).isNull();
-    }
-
-    @Test
-    void neverSkipsAtClusterVersion1() {
-        cluster.clusterVersion = ClusterVersion.INITIAL;
-        assignSubstitute(Role.TEMPORARY);
-        cluster.waitForCatchUp(4);
-
-        assertThat(listAbsentRanges(fourth)).isEmpty();
     }
 
     @Test

@@ -1,7 +1,6 @@
 package io.runflat.storage;
 
 import io.runflat.common.LogPosition;
-import io.runflat.storage.file.FormatVersion;
 
 record EmptySnapshot(LogPosition start) implements LogSnapshot {
     @Override
@@ -15,12 +14,7 @@ record EmptySnapshot(LogPosition start) implements LogSnapshot {
     }
 
     @Override
-    public SnapshotPiece encodePiece(int pieceIndex) {
-        return new SnapshotPiece(start, true, true, FormatVersion.CURRENT, new byte[0]);
-    }
-
-    @Override
-    public SnapshotPiece encodeVersion1(int maxBytes) {
-        return new SnapshotPiece(start, true, true, FormatVersion.FIRST, new byte[0]);
+    public SnapshotPiece encodePiece(int pieceIndex, int formatVersion) {
+        return new SnapshotPiece(start, true, true, formatVersion, new byte[0]);
     }
 }

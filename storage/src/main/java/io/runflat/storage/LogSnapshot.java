@@ -1,7 +1,6 @@
 package io.runflat.storage;
 
 import io.runflat.common.LogPosition;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a follower needs to continue from a position in its leader's log: the epoch history up to that position and the
@@ -22,9 +21,6 @@ public interface LogSnapshot {
     /** At least 1. */
     int getPieceCount();
 
-    SnapshotPiece encodePiece(int pieceIndex);
-
-    /** Returns the whole snapshot in format version 1, or null if that would exceed {@code maxBytes}. */
-    @Nullable
-    SnapshotPiece encodeVersion1(int maxBytes);
+    /** {@code formatVersion} is the one that the follower reads, at least 3. */
+    SnapshotPiece encodePiece(int pieceIndex, int formatVersion);
 }

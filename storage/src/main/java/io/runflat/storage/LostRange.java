@@ -4,7 +4,6 @@ import static io.runflat.common.Checks.checkFormat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.runflat.common.RecordBatches;
 
 /**
@@ -33,23 +32,12 @@ public record LostRange(OffsetRange range, long maxTimestampMs, byte[] sequences
         return output.writeInt(sequences.length).writeBytes(sequences);
     }
 
-    /** Decodes the valid batch at {@code index}, with which format and protocol version 1 describe a lost range. */
+    /** Decodes the valid batch at {@code index}, with which format version 1 describes a lost range. */
     public static LostRange readPlaceholder(ByteBuf buffer, int index) {
         int length = RecordBatches.getSize(buffer, index) - RecordBatches.HEADER_SIZE;
         return new LostRange(
                 new OffsetRange(RecordBatches.getBaseOffset(buffer, index), RecordBatches.getEndOffset(buffer, index)),
                 RecordBatches.getMaxTimestamp(buffer, index),
                 ByteBufUtil.getBytes(buffer, index + RecordBatches.HEADER_SIZE, length));
-    }
-
-    /** Encodes this range for a follower with protocol version 1. */
-    public void writePlaceholder(ByteBuf output, int leaderEpoch) {
-        RecordBatches.writePlaceholder(
-                output,
-                leaderEpoch,
-                range.startOffset(),
-                range.endOffset(),
-                maxTimestampMs,
-                Unpooled.wrappedBuffer(sequences));
     }
 }

@@ -102,8 +102,7 @@ public interface PartitionLog {
 
     /**
      * Copies one valid batch whose base offset is {@link #getEndOffset} and whose leader epoch is {@link #getEndEpoch}.
-     * The caller has checked {@link LogStore#hasCapacity}. A placeholder from a leader with protocol version 1 has the
-     * effect of {@link #appendLostRange}.
+     * The caller has checked {@link LogStore#hasCapacity}.
      */
     void appendBatch(ByteBuf source, int index, int length);
 

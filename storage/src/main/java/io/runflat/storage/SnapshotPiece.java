@@ -3,8 +3,7 @@ package io.runflat.storage;
 import io.runflat.common.LogPosition;
 
 /**
- * A bounded part of a {@link LogSnapshot}. A snapshot from a peer that knows only format version 1 is one piece of any
- * size.
+ * A bounded part of a {@link LogSnapshot}.
  *
  * @param history epoch markers and producer rows, which add to those of the earlier pieces; may be empty
  */

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.MalformedDataException;
-import io.runflat.common.RecordBatches;
 import io.runflat.storage.history.BatchSequence;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +25,7 @@ final class LostRangeTest {
     void lostRangeIsNeitherServedNorSkipped(int laterBatchCount) {
         PartitionLog log = storage.createLog(0);
         List<TestBatch> earlier = appendBatches(log, 10);
-        appendPlaceholder(log, 20, List.of());
+        appendLostRange(log, 20, List.of());
         List<TestBatch> later = appendBatches(log, laterBatchCount);
         checkLog(earlier, later);
 
@@ -45,7 +45,7 @@ final class LostRangeTest {
                 .mapToObj(index -> new BatchSequence(2 * index, index % 300, (short) 3, 2 * (int) (index / 300), 2))
                 .toList();
         PartitionLog log = storage.createLog(0);
-        appendPlaceholder(log, 2_200, sequences);
+        appendLostRange(log, 2_200, sequences);
         storage.waitUntilDurable(log);
         log.advanceCommittedOffset(2_200);
         storage.appendCommittedBatches(log, 200, 100);
@@ -66,17 +66,16 @@ final class LostRangeTest {
         List<BatchSequence> sequences =
                 List.of(new BatchSequence(0, 7, (short) 0, 0, 1), new BatchSequence(10, 7, (short) 0, 1, 1));
 
-        assertThatThrownBy(() -> appendPlaceholder(log, 10, sequences)).isInstanceOf(MalformedDataException.class);
+        assertThatThrownBy(() -> appendLostRange(log, 10, sequences)).isInstanceOf(MalformedDataException.class);
         assertThat(log.getProducerHistory().containsProducer(7)).isFalse();
         assertThat(log.getEndOffset()).isZero();
     }
 
-    /** As a leader with protocol version 1 sends it. */
-    private static void appendPlaceholder(PartitionLog log, long endOffset, List<BatchSequence> sequences) {
-        ByteBuf placeholder = Unpooled.buffer();
-        RecordBatches.writePlaceholder(
-                placeholder, 1, log.getEndOffset(), endOffset, endOffset - 1, BatchSequence.encodeSequences(sequences));
-        log.appendBatch(placeholder, 0, placeholder.readableBytes());
+    private static void appendLostRange(PartitionLog log, long endOffset, List<BatchSequence> sequences) {
+        log.appendLostRange(new LostRange(
+                new OffsetRange(log.getEndOffset(), endOffset),
+                endOffset - 1,
+                ByteBufUtil.getBytes(BatchSequence.encodeSequences(sequences))));
     }
 
     private void checkLog(List<TestBatch> earlier, List<TestBatch> later) {

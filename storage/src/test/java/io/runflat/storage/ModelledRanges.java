@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.RecordBatches;
+import io.runflat.storage.file.FormatVersion;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,7 +51,7 @@ final class ModelledRanges {
         boundaries.addAll(List.of(log.getEndOffset(), result.getEndPosition().offset()));
         // The commit reaches the WAL only as a part of the skip.
         log.advanceCommittedOffset(log.getEndOffset());
-        SnapshotPiece own = log.createCommittedSnapshot().encodePiece(0);
+        SnapshotPiece own = log.createCommittedSnapshot().encodePiece(0, FormatVersion.CURRENT);
         log.skipTo(
                 log.receiveSnapshotPiece(
                         new SnapshotPiece(result.getEndPosition(), true, true, own.formatVersion(), own.history())),

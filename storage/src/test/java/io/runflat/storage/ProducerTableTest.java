@@ -88,13 +88,13 @@ final class ProducerTableTest {
 
     @Test
     void version1EncodingKeepsAgesAndTakes104BytesPerProducer() {
-        int producerCount = 300_000;
+        int producerCount = 1_000;
         for (int id = 0; id < producerCount; id++) {
             recordBatch(id, 0, 0, 1, id, id);
         }
         table.advanceCommittedOffset(producerCount);
         ByteBuf encoded = Unpooled.buffer();
-        table.captureCommittedRows(producerCount).encodeVersion1(encoded);
+        table.captureCommittedRows(producerCount).encodePiece(0, encoded, 1);
         assertThat(encoded.readableBytes()).isEqualTo(Integer.BYTES + 104 * producerCount);
 
         table.replaceWith(new ProducerTable());

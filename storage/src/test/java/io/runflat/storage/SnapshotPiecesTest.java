@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.runflat.common.LogPosition;
+import io.runflat.storage.file.FormatVersion;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,15 +51,16 @@ class SnapshotPiecesTest {
         int lastIndex = snapshot.getPieceCount() - 1;
         assertThat(lastIndex).isGreaterThan(1);
         for (int index = 0; index < lastIndex; index++) {
-            assertThat(snapshot.encodePiece(index).history().length).isLessThan(320 << 10);
-            assertThat(follower.receiveSnapshotPiece(snapshot.encodePiece(index)))
+            assertThat(snapshot.encodePiece(index, FormatVersion.CURRENT).history().length)
+                    .isLessThan(320 << 10);
+            assertThat(follower.receiveSnapshotPiece(snapshot.encodePiece(index, FormatVersion.CURRENT)))
                     .isNull();
         }
         if (checkpointsBetweenPieces) {
             forceCheckpoints();
         }
 
-        follower.resetTo(follower.receiveSnapshotPiece(snapshot.encodePiece(lastIndex)));
+        follower.resetTo(follower.receiveSnapshotPiece(snapshot.encodePiece(lastIndex, FormatVersion.CURRENT)));
         storage.waitUntilDurable(follower);
         storage.restartAfterPowerLoss();
 
@@ -68,7 +70,7 @@ class SnapshotPiecesTest {
     @Test
     void incompleteSnapshotChangesNothing() {
         LogSnapshot snapshot = leader.createCommittedSnapshot();
-        storage.findLog(1).receiveSnapshotPiece(snapshot.encodePiece(0));
+        storage.findLog(1).receiveSnapshotPiece(snapshot.encodePiece(0, FormatVersion.CURRENT));
         forceCheckpoints();
         storage.restartAfterPowerLoss();
 
@@ -76,24 +78,8 @@ class SnapshotPiecesTest {
         storage.assertLogEndsWith(follower, oldBatches);
         assertThat(follower.getProducerHistory().containsProducer(0)).isFalse();
         storage.appendBatch(follower, 100);
-        assertThatThrownBy(() -> follower.receiveSnapshotPiece(snapshot.encodePiece(1)))
+        assertThatThrownBy(() -> follower.receiveSnapshotPiece(snapshot.encodePiece(1, FormatVersion.CURRENT)))
                 .hasMessageContaining("lacks its first piece");
-    }
-
-    @Test
-    void version1HasOnePieceOfBoundedSize() {
-        LogSnapshot snapshot = leader.createCommittedSnapshot();
-        int sizeBytes = 8 + 12 * (EPOCH_COUNT + 1) + 104 * PRODUCER_COUNT;
-        assertThat(snapshot.encodeVersion1(sizeBytes - 1)).isNull();
-        SnapshotPiece piece = snapshot.encodeVersion1(sizeBytes);
-        assertThat(piece.history()).hasSize(sizeBytes);
-
-        PartitionLog follower = storage.findLog(1);
-        follower.resetTo(follower.receiveSnapshotPiece(piece));
-        storage.waitUntilDurable(follower);
-        storage.restartAfterPowerLoss();
-
-        assertHistory(storage.findLog(1));
     }
 
     /** Writes more than the WAL holds. */

@@ -4,8 +4,11 @@ import java.util.OptionalInt;
 
 /** An inclusive range of versions of the internal protocol. Versions start at 1. */
 public record ProtocolVersions(int lowest, int highest) {
+    /** Snapshot pieces have storage format 4 instead of 3. */
+    public static final int SNAPSHOT_FORMAT_4 = 4;
+
     /** A release that changes a message raises {@code highest}, and keeps the previous release's in the range. */
-    public static final ProtocolVersions SUPPORTED = new ProtocolVersions(1, 4);
+    public static final ProtocolVersions SUPPORTED = new ProtocolVersions(3, 4);
 
     public boolean contains(int version) {
         return lowest <= version && version <= highest;

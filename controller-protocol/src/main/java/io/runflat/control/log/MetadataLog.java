@@ -44,14 +44,6 @@ public interface MetadataLog {
     void append(long term, byte[] entry);
 
     /**
-     * Like {@link #append}, in the form that release 0.1.0 reads. An entry that is too large for that form ends the
-     * leadership.
-     */
-    default void appendVersion1(long term, byte[] entry) {
-        append(term, entry);
-    }
-
-    /**
      * A starting member whose peers cannot account for all committed entries waits for such reports, and supports no
      * candidate below them.
      */

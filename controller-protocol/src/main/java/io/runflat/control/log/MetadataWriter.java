@@ -110,11 +110,7 @@ public final class MetadataWriter {
         batch = new ArrayList<>();
         entryRequired = false;
         adminConnectionId = null;
-        if (state.getClusterVersion() == 1) {
-            log.appendVersion1(term, entry);
-        } else {
-            log.append(term, entry);
-        }
+        log.append(term, entry);
     }
 
     /** Returns whether the log, including the uncommitted entries of this writer, continues from {@code stamp}. */

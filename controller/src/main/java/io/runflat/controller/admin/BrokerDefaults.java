@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * records for at least as long as any of these brokers says.
  *
  * @param settingsOfBrokers the distinct values of {@code TopicDefaults.settings}, of the brokers that report them
- * @param isComplete false if a broker is of an earlier release, or a controller of one has rewritten its registration
+ * @param isComplete false if a stored registration is from before release 0.3.0
  */
-record BrokerDefaults(Set<Map<String, String>> settingsOfBrokers, boolean isComplete, int clusterVersion) {
+record BrokerDefaults(Set<Map<String, String>> settingsOfBrokers, boolean isComplete) {
     private static final List<TopicSetting> RETENTION_SETTINGS = List.of(
             TopicSetting.RETENTION_MS,
             TopicSetting.RETENTION_BYTES,
@@ -42,8 +42,7 @@ record BrokerDefaults(Set<Map<String, String>> settingsOfBrokers, boolean isComp
                         .distinct()
                         .map(BrokerDefaults::selectValidSettings)
                         .collect(Collectors.toSet()),
-                !reported.contains(null),
-                state.getClusterVersion());
+                !reported.contains(null));
     }
 
     /** A broker of a later release may have settings and values that this one does not know. */
@@ -72,8 +71,7 @@ record BrokerDefaults(Set<Map<String, String>> settingsOfBrokers, boolean isComp
         for (TopicSetting setting : RETENTION_SETTINGS) {
             for (Map<String, String> settings : sources) {
                 String value = setting.getValueOrDefault(settings);
-                if (setting.isSupported(value, clusterVersion)
-                        && RETENTION_ORDER.compare(value, setting.getValueOrDefault(raised)) > 0) {
+                if (RETENTION_ORDER.compare(value, setting.getValueOrDefault(raised)) > 0) {
                     raised.put(setting.getName(), value);
                 }
             }
@@ -81,13 +79,13 @@ record BrokerDefaults(Set<Map<String, String>> settingsOfBrokers, boolean isComp
         return config.replaceBrokerDefaults(raised);
     }
 
-    /** Returns the default of {@code setting}, or null unless the brokers agree on it and the cluster supports it. */
+    /** Returns the default of {@code setting}, or null unless the brokers agree on it. */
     @Nullable
     String findCommonValue(TopicSetting setting) {
         List<String> values = settingsOfBrokers.stream()
                 .map(setting::getValueOrDefault)
                 .distinct()
                 .toList();
-        return values.size() == 1 && setting.isSupported(values.getFirst(), clusterVersion) ? values.getFirst() : null;
+        return values.size() == 1 ? values.getFirst() : null;
     }
 }

@@ -71,11 +71,6 @@ public final class TopicConfigControl {
             TopicConfig current = topic.getConfig();
             TopicConfig requested = computeConfig(current, alteration, defaults);
             TopicValidation.checkCompaction(topic.getName(), requested);
-            requested.overrides().forEach((name, value) -> {
-                if (!value.equals(current.overrides().get(name))) {
-                    TopicValidation.checkClusterVersion(writer.getState(), name, value);
-                }
-            });
             TopicConfig config = defaults.raiseRetention(requested, current.brokerDefaults());
             if (config.retentionMs() != current.retentionMs() || config.retentionBytes() != current.retentionBytes()) {
                 TopicValidation.checkNotInternal(topic, "change the retention of");

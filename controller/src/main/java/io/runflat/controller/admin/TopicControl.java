@@ -18,7 +18,6 @@ import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.controller.validation.RejectionException;
 import io.runflat.controller.validation.TopicValidation;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
@@ -94,15 +93,9 @@ public final class TopicControl {
         }
         TopicValidation.checkNewTopic(state, topic.name());
         tombstones.checkNameIsReleased(topic.name());
-        TopicConfig requested = TopicValidation.parseConfig(
-                topic.settings(),
-                request.defaults()
-                        .omitUnsupportedSettings(state.getClusterVersion())
-                        .settings());
+        TopicConfig requested =
+                TopicValidation.parseConfig(topic.settings(), request.defaults().settings());
         TopicValidation.checkCompaction(topic.name(), requested);
-        for (Map<String, String> values : List.of(requested.overrides(), requested.brokerDefaults())) {
-            values.forEach((name, value) -> TopicValidation.checkClusterVersion(state, name, value));
-        }
         TopicConfig config =
                 BrokerDefaults.collectDefaults(state).raiseRetention(requested, requested.brokerDefaults());
         Layout layout = resolveLayout(topic, request.defaults());
@@ -111,9 +104,8 @@ public final class TopicControl {
         TopicId topicId = request.validateOnly() ? new TopicId(0, 0) : TopicId.generate(random);
         if (!request.validateOnly()) {
             LOG.info("Creating topic {} with ID {} and {} partitions", topic.name(), topicId, layout.partitionCount());
-            TopicCreation creation = recordsPredecessors()
-                    ? new TopicCreation(state.getInitialLeaderEpoch(), state.hasDeletedTopicName(topic.name()))
-                    : null;
+            TopicCreation creation =
+                    new TopicCreation(state.getInitialLeaderEpoch(), state.hasDeletedTopicName(topic.name()));
             writer.writeRecord(new MetadataRecord.Topic(topicId, topic.name(), config, creation));
             addPartitions(state.getTopic(topicId), assignments, placer);
         }
@@ -230,14 +222,9 @@ public final class TopicControl {
             initialLeaderEpoch = Math.max(initialLeaderEpoch, partition.leaderEpoch() + 1);
         }
         LOG.info("Deleting topic {} with ID {}", topic.getName(), topicId);
-        writer.writeRecord(new MetadataRecord.InitialLeaderEpoch(
-                initialLeaderEpoch, recordsPredecessors() ? topic.getName() : null));
+        writer.writeRecord(new MetadataRecord.InitialLeaderEpoch(initialLeaderEpoch, topic.getName()));
         writer.writeRecord(new MetadataRecord.TopicRemoval(topicId));
         tombstones.addTombstone(topic);
         return topic.getName();
-    }
-
-    private boolean recordsPredecessors() {
-        return state.getClusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS;
     }
 }

@@ -10,7 +10,6 @@ import io.runflat.control.protocol.Heartbeat;
 import io.runflat.controller.partition.PartitionControl;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.metadata.BrokerInfo;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.Impairment;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
@@ -195,9 +194,7 @@ public final class BrokerControl {
                 probeBroker(brokerId);
             }
         });
-        if (state.getClusterVersion() > ClusterVersion.INITIAL) {
-            impairments.advanceTime(elapsedMs);
-        }
+        impairments.advanceTime(elapsedMs);
         witnessAgeMs += elapsedMs;
         if (witnessAgeMs >= witnessIntervalMs) {
             witnessAgeMs = 0;

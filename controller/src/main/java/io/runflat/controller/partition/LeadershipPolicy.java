@@ -116,7 +116,7 @@ final class LeadershipPolicy {
         List<Integer> targetReplicas = change.getTargetReplicas();
         return targetReplicas.contains(successor)
                 && !targetReplicas.contains(change.getLeader())
-                && change.getCurrent().areTargetsReady(state.getClusterVersion())
+                && change.getCurrent().areTargetsReady()
                 && getCondition(change, successor) == ReplicaCondition.HEALTHY;
     }
 }

@@ -222,7 +222,7 @@ public final class PartitionControl {
     private boolean isDeferrable(@Nullable PartitionInfo partition) {
         return partition != null
                 && partition.leader() != NO_BROKER
-                && partition.isHandoverDeferrable(state.getBroker(partition.leader()), state.getClusterVersion());
+                && partition.isHandoverDeferrable(state.getBroker(partition.leader()));
     }
 
     private TopicConfig getTopicConfig(PartitionId partitionId) {

@@ -2,7 +2,6 @@ package io.runflat.controller.partition;
 
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
@@ -104,8 +103,7 @@ final class SubstituteControl {
                 .map(BrokerInfo::id)
                 .collect(Collectors.toSet());
         Map<PartitionId, PartitionInfo> partitions = new LinkedHashMap<>();
-        if (state.getClusterVersion() >= ClusterVersion.SLOTS
-                && (mayHaveSubstitutes || !unhealthyBrokerIds.isEmpty() || laggingReplicas.hasOverdueReplicas())) {
+        if (mayHaveSubstitutes || !unhealthyBrokerIds.isEmpty() || laggingReplicas.hasOverdueReplicas()) {
             state.forEachPartition((partitionId, partition) -> {
                 if (!partition.substitutes().isEmpty()
                         || !Collections.disjoint(unhealthyBrokerIds, partition.replicas())

@@ -5,7 +5,6 @@ import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
 import io.runflat.controller.partition.ReplicaOutages.Outage;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
@@ -254,7 +253,6 @@ final class SubstitutePolicy {
         return config.enabled()
                 && partition.getAssignedReplicas().size() > 1
                 && leadership.findBestIsrMember(change) != NO_BROKER
-                && (wasAdmitted(partition, slot) || state.getClusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS)
                 && !partition.getRemovingReplicas().contains(slot);
     }
 

@@ -89,10 +89,10 @@ final class PeerClient {
         }
     }
 
-    /** A peer that has never answered counts as one of the first release. */
+    /** A peer that has never answered counts as one of the previous release. */
     int getSupportedClusterVersion() {
         return config.getPeerIds().stream()
-                .mapToInt(peerId -> protocolVersionsByPeerId.getOrDefault(peerId, ClusterVersion.INITIAL))
+                .mapToInt(peerId -> protocolVersionsByPeerId.getOrDefault(peerId, ClusterVersion.CONFIRMED_DECISIONS))
                 .reduce(ClusterVersion.LATEST, Math::min);
     }
 

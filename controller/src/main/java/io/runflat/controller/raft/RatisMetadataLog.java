@@ -8,7 +8,6 @@ import io.runflat.control.log.MetadataLog;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.transport.Transport;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -74,18 +73,9 @@ public final class RatisMetadataLog implements MetadataLog {
     /** An entry above 32 MiB, or too many uncommitted entries, end the leadership of {@code term}. */
     @Override
     public void append(long term, byte[] entry) {
-        appendRaftEntries(term, EntryFragments.splitEntry(entry));
-    }
-
-    @Override
-    public void appendVersion1(long term, byte[] entry) {
-        appendRaftEntries(term, List.of(entry));
-    }
-
-    private void appendRaftEntries(long term, Iterable<byte[]> raftEntries) {
         QuorumMember currentMember = member;
         if (currentMember != null) {
-            currentMember.appendRaftEntries(term, raftEntries);
+            currentMember.appendRaftEntries(term, EntryFragments.splitEntry(entry));
         }
     }
 
@@ -102,7 +92,7 @@ public final class RatisMetadataLog implements MetadataLog {
     @Override
     public int getSupportedClusterVersion() {
         QuorumMember currentMember = member;
-        return currentMember == null ? ClusterVersion.INITIAL : currentMember.getSupportedClusterVersion();
+        return currentMember == null ? ClusterVersion.CONFIRMED_DECISIONS : currentMember.getSupportedClusterVersion();
     }
 
     @Override

@@ -11,7 +11,6 @@ import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.TopicNames;
-import io.runflat.metadata.TopicSetting;
 import io.runflat.metadata.TopicState;
 import io.runflat.placement.ReplicaPlacer;
 import java.util.List;
@@ -70,18 +69,6 @@ public final class TopicValidation {
                     ControllerError.INVALID_CONFIG,
                     "min.compaction.lag.ms=" + policy.minLagMs() + " exceeds max.compaction.lag.ms="
                             + policy.maxLagMs());
-        }
-    }
-
-    /**
-     * A controller of an earlier release would reject every change of a topic that has a setting which it does not
-     * know.
-     */
-    public static void checkClusterVersion(MetadataState state, String settingName, String value) {
-        if (!TopicSetting.getByName(settingName).isSupported(value, state.getClusterVersion())) {
-            throw new RejectionException(
-                    ControllerError.INVALID_CONFIG,
-                    settingName + "=" + value + " requires cluster version 2; upgrade all nodes first");
         }
     }
 

@@ -83,21 +83,6 @@ class QuorumReplicationTest {
     }
 
     @Test
-    void rejectsAnOversizedEntryOfVersion1InsteadOfFragmentingIt() throws Exception {
-        try (TestQuorum quorum = new TestQuorum(directory, 1)) {
-            quorum.startAllMembers();
-            TestMember leader = quorum.waitForLeader();
-            long term = leader.getLeadership().term();
-            leader.appendVersion1Entry(term, "oversized", RatisSettings.MAX_ENTRY_BYTES + (1 << 20));
-            leader.appendEntry(term, "after-refusal", 100);
-            waitUntil("the next term", () -> leader.getLeadership().term() > term);
-
-            quorum.commitEntries(1);
-            assertThat(leader.getEntries()).doesNotContain("oversized", "after-refusal");
-        }
-    }
-
-    @Test
     void commitsAnEntryAboveTheLimitsOfRatis() throws Exception {
         // One member, because an election would rightly drop the entry.
         try (TestQuorum quorum = new TestQuorum(directory, 1)) {

@@ -128,11 +128,6 @@ final class TestMember implements MetadataLog.Listener {
         log.append(term, createEntry(name, 100));
     }
 
-    void appendVersion1Entry(long term, String name, int size) {
-        byte[] entry = createEntry(name, size);
-        controllerLoop.execute(() -> log.appendVersion1(term, entry));
-    }
-
     private static byte[] createEntry(String name, int size) {
         return Arrays.copyOf(name.getBytes(StandardCharsets.US_ASCII), Math.max(size, name.length()));
     }

@@ -6,7 +6,6 @@ import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupListing;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.Shards;
@@ -100,8 +99,7 @@ final class ListingBatch {
         BrokerInfo leader = partition == null ? null : image.brokers().get(partition.leader());
         if (leader == null || leader.fenced()) {
             pendingErrors.put(partitionId, GroupError.NOT_COORDINATOR);
-        } else if (leader.id() != context.brokerId() && image.clusterVersion() < ClusterVersion.CONFIRMED_DECISIONS) {
-            completePartition(partitionId, List.of());
+
         } else if (isImageConfirmed && maySkipCoordinator(image, partitionId, leader)) {
             completePartition(partitionId, List.of());
         } else {

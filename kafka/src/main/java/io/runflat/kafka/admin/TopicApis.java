@@ -123,10 +123,7 @@ public final class TopicApis implements ApiFamily {
         Predicate<ClusterImage> applied = image -> request.validateOnly()
                 || createdIds.stream().allMatch(id -> image.topics().containsKey(id));
         batch.sendRequest(
-                topics -> new CreateTopicsRequest(
-                        topics,
-                        defaults.omitUnsupportedSettings(shards.getImage().clusterVersion()),
-                        request.validateOnly()),
+                topics -> new CreateTopicsRequest(topics, defaults, request.validateOnly()),
                 CreateTopicsRequest.Response::results,
                 () -> respondWhenApplied(applied, response, context, MAX_IMAGE_POLL_COUNT));
     }

@@ -77,7 +77,6 @@ public final class MetadataApis implements ApiFamily {
         if (!missingNames.isEmpty()) {
             autoCreator.createTopics(
                     missingNames,
-                    image.clusterVersion(),
                     context,
                     // A new topic can have any number of partitions.
                     rejections -> context.buildResponse(

@@ -34,8 +34,7 @@ final class TopicAutoCreator {
     }
 
     /** Passes to {@code callback}, within {@link #MAX_WAIT_MS}, the error of each topic that was rejected. */
-    void createTopics(
-            List<String> names, int clusterVersion, RequestContext context, Consumer<Map<String, Errors>> callback) {
+    void createTopics(List<String> names, RequestContext context, Consumer<Map<String, Errors>> callback) {
         EventLoop loop = context.getLoop();
         List<CreateTopicsRequest.Topic> topics = new ArrayList<>();
         for (String name : names) {
@@ -55,8 +54,7 @@ final class TopicAutoCreator {
             }
         };
         loop.scheduleMs(MAX_WAIT_MS, () -> respondOnce.accept(Map.of()));
-        CreateTopicsRequest request =
-                new CreateTopicsRequest(topics, defaults.omitUnsupportedSettings(clusterVersion), false);
+        CreateTopicsRequest request = new CreateTopicsRequest(topics, defaults, false);
         controller.forward(request, context.getOrigin(), CREATION_TIMEOUT_MS, loop, response -> {
             Map<String, Errors> rejections = new HashMap<>();
             for (int i = 0; i < topics.size(); i++) {

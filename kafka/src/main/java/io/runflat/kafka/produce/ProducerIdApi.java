@@ -10,7 +10,6 @@ import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayDeque;
@@ -91,7 +90,7 @@ public final class ProducerIdApi implements ApiFamily {
 
     /** Serves in arrival order, so a burst of requests waits only for the commits of the blocks that it needs. */
     private void serveWaitingRequests() {
-        discardBlocksFromBeforeUpgrade();
+
         long nowMs = loop.getClock().getMonotonicMs();
         while (!waitingRequests.isEmpty()
                 && (!blocks.isEmpty() || waitingRequests.element().deadlineMs() <= nowMs)) {
@@ -103,14 +102,6 @@ public final class ProducerIdApi implements ApiFamily {
                 timeoutScheduled = false;
                 serveWaitingRequests();
             });
-        }
-    }
-
-    private void discardBlocksFromBeforeUpgrade() {
-        if (shards.getImage().clusterVersion() > ClusterVersion.INITIAL
-                && blocks.removeIf(block -> block.firstProducerId() < AllocateProducerIdsRequest.MIN_PRODUCER_ID)) {
-            usedIdCount = 0;
-            allocateBlock();
         }
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.groups.GroupCluster;
 import io.runflat.kafka.protocol.ClientSoftware;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -303,15 +302,6 @@ class ListingCoverageTest {
 
         assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NOT_COORDINATOR);
         assertThat(response.groups()).extracting(group -> group.groupId()).containsExactly(GROUP_ID);
-    }
-
-    @Test
-    void queriesNoPeerBelowClusterVersion3() {
-        software = ClientSoftware.JAVA;
-        cluster.setClusterVersion(ClusterVersion.SLOTS);
-        cluster.blockLink(1, 0);
-
-        assertThat(listGroups(0, 1, 2)).containsExactly(GROUP_ID);
     }
 
     /** Broker 1 answers before its election, and the client reaches broker 0 only later. */

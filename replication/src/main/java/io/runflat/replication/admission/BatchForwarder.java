@@ -5,7 +5,6 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
 import io.runflat.common.ScheduledTask;
 import io.runflat.metadata.BrokerInfo;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
@@ -123,9 +122,7 @@ public final class BatchForwarder {
     }
 
     private @Nullable BrokerInfo findLeader(PartitionInfo info) {
-        return info.leader() == shard.getBrokerId() || shard.getImage().clusterVersion() == ClusterVersion.INITIAL
-                ? null
-                : shard.findBroker(info.leader());
+        return info.leader() == shard.getBrokerId() ? null : shard.findBroker(info.leader());
     }
 
     private long getNowMs() {
@@ -177,20 +174,15 @@ public final class BatchForwarder {
 
         /** Returns whether requests can be sent now. */
         private boolean probeIfNeeded() {
-            if (connected && !probeOpen && hasConditions() && getNowMs() >= probeExpiryMs) {
+            if (connected && !probeOpen && getNowMs() >= probeExpiryMs) {
                 probeOpen = true;
                 connection.send(allocateMessage(0, true));
             }
             return connected && !probeOpen;
         }
 
-        private boolean hasConditions() {
-            return connection.getProtocolVersion() >= ForwardingMessages.CONDITIONS_VERSION;
-        }
-
         private ByteBuf allocateMessage(int bodySize, boolean isProbe) {
-            return ForwardingMessages.writeProbeFlag(
-                    connection.allocateMessage(1 + bodySize), connection.getProtocolVersion(), isProbe);
+            return connection.allocateMessage(1 + bodySize).writeBoolean(isProbe);
         }
 
         private void sendDueBatches() {
@@ -211,11 +203,10 @@ public final class BatchForwarder {
             IncomingBatch batch = request.batch;
             CodeProbes.recordHit("replication.batch_forwarded");
             ByteBuf message = allocateMessage(Conditions.SIZE + Request.SIZE + batch.length, false);
-            if (hasConditions()) {
-                long metadataVersion = Objects.requireNonNull(batch.origin).metadataVersion();
-                new Conditions(leaderTimeMs, request.leaderEpoch, metadataVersion, request.identicalCount)
-                        .writeTo(message);
-            }
+
+            long metadataVersion = Objects.requireNonNull(batch.origin).metadataVersion();
+            new Conditions(leaderTimeMs, request.leaderEpoch, metadataVersion, request.identicalCount).writeTo(message);
+
             new Request(requestId, batch.partitionId, batch.identity.checksum(), batch.wasAppended)
                     .writeTo(message)
                     .writeBytes(batch.source, batch.index, batch.length);
@@ -225,7 +216,7 @@ public final class BatchForwarder {
 
         @Override
         public void onMessage(ByteBuf message) {
-            if (ForwardingMessages.readProbeFlag(message, connection.getProtocolVersion())) {
+            if (ForwardingMessages.readProbeFlag(message)) {
                 leaderTimeMs = ForwardingMessages.readLeaderTimeMs(message);
                 probeExpiryMs = getNowMs() + PROBE_INTERVAL_MS;
                 probeOpen = false;

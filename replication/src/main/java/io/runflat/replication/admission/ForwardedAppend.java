@@ -7,12 +7,10 @@ import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.ClientActivity;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.RejectionHistory;
-import io.runflat.replication.protocol.ForwardingMessages;
 import io.runflat.replication.protocol.ForwardingMessages.Conditions;
 import io.runflat.replication.protocol.ForwardingMessages.Request;
 import io.runflat.replication.protocol.ForwardingMessages.Response;
 import io.runflat.transport.Connection;
-import org.jspecify.annotations.Nullable;
 
 /** Answers one forwarded batch once it is in the log. Its retry waits for the commit. */
 final class ForwardedAppend implements AppendCallback {
@@ -21,8 +19,7 @@ final class ForwardedAppend implements AppendCallback {
 
     final Request request;
 
-    /** Null for a peer with protocol version 2. */
-    private final @Nullable Conditions conditions;
+    private final Conditions conditions;
 
     private final Connection connection;
     private final RejectionHistory rejections;
@@ -30,11 +27,7 @@ final class ForwardedAppend implements AppendCallback {
     private long responseTimeMs = Long.MAX_VALUE;
 
     ForwardedAppend(
-            Request request,
-            @Nullable Conditions conditions,
-            Connection connection,
-            RejectionHistory rejections,
-            Clock clock) {
+            Request request, Conditions conditions, Connection connection, RejectionHistory rejections, Clock clock) {
         this.request = request;
         this.conditions = conditions;
         this.connection = connection;
@@ -44,14 +37,13 @@ final class ForwardedAppend implements AppendCallback {
 
     /** Returns whether the batch was delayed, was meant for another epoch, or was allowed by ACLs that have changed. */
     boolean isOutdated(int leaderEpoch, long aclVersion) {
-        return conditions != null
-                && (clock.getMonotonicMs() - conditions.leaderTimeMs() > VALIDITY_MS
-                        || conditions.leaderEpoch() != leaderEpoch
-                        || conditions.metadataVersion() < aclVersion);
+        return clock.getMonotonicMs() - conditions.leaderTimeMs() > VALIDITY_MS
+                || conditions.leaderEpoch() != leaderEpoch
+                || conditions.metadataVersion() < aclVersion;
     }
 
     int getIdenticalCount() {
-        return conditions == null ? 0 : conditions.identicalCount();
+        return conditions.identicalCount();
     }
 
     @Override
@@ -65,7 +57,6 @@ final class ForwardedAppend implements AppendCallback {
         responseTimeMs = clock.getMonotonicMs();
         Response response = new Response(request.requestId(), error == PartitionError.NONE);
         ByteBuf message = connection.allocateMessage(1 + Response.SIZE);
-        connection.send(
-                response.writeTo(ForwardingMessages.writeProbeFlag(message, connection.getProtocolVersion(), false)));
+        connection.send(response.writeTo(message.writeBoolean(/* isProbe= */ false)));
     }
 }

@@ -30,13 +30,15 @@ public final class ForwardingService implements ConnectionListener {
 
     @Override
     public void onMessage(ByteBuf message) {
-        int version = connection.getProtocolVersion();
-        if (ForwardingMessages.readProbeFlag(message, version)) {
-            connection.send(ForwardingMessages.writeProbeFlag(connection.allocateMessage(1 + Long.BYTES), version, true)
+
+        if (ForwardingMessages.readProbeFlag(message)) {
+            connection.send(connection
+                    .allocateMessage(1 + Long.BYTES)
+                    .writeBoolean(/* isProbe= */ true)
                     .writeLong(clock.getMonotonicMs()));
             return;
         }
-        Conditions conditions = version < ForwardingMessages.CONDITIONS_VERSION ? null : Conditions.readFrom(message);
+        Conditions conditions = Conditions.readFrom(message);
         Request request = Request.readFrom(message);
         AppendCallback callback = new ForwardedAppend(request, conditions, connection, rejections, clock);
         int index = message.readerIndex();

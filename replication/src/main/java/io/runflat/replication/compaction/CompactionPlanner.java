@@ -4,7 +4,6 @@ import io.runflat.common.ClusterClock;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.CleanupPolicy;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.AbsentRange;
@@ -67,13 +66,12 @@ final class CompactionPlanner {
         this.laggingBytes = getLaggingBytes(replica.getTopic().config());
         this.isDirectoryFull = replica.getDirectory().getHealth() == DirectoryHealth.FULL;
         this.clock = clock;
-        boolean mayReadPeers = replica.getShard().getImage().clusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS;
-        this.blockedRanges =
-                mayReadPeers && (isDirectoryFull || !replica.getDirectory().hasSpareSpace())
-                        ? log.getRanges().listAbsentRanges().stream()
-                                .map(AbsentRange::range)
-                                .toList()
-                        : List.of();
+
+        this.blockedRanges = isDirectoryFull || !replica.getDirectory().hasSpareSpace()
+                ? log.getRanges().listAbsentRanges().stream()
+                        .map(AbsentRange::range)
+                        .toList()
+                : List.of();
         List<HeldRange> ranges = log.getRanges().listHeldRanges();
         this.heldEndOffset = ranges.isEmpty() ? 0 : ranges.getLast().range().endOffset();
         long endOffset = -1;

@@ -4,7 +4,6 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.metadata.BrokerInfo;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.Impairment;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
@@ -68,7 +67,6 @@ final class FollowerFlowControl {
         BrokerInfo broker = shard.findBroker(shard.getBrokerId());
         DirectoryId directoryId = replica.getDirectory().getId();
         return broker != null
-                && shard.getImage().clusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS
                 && broker.getDirectoryHealth(directoryId) == DirectoryHealth.DEGRADED
                 && replica.getInfo().canAdmit(broker, directoryId, shard::findBroker);
     }
@@ -122,7 +120,6 @@ final class FollowerFlowControl {
     boolean needsSkip() {
         return replica.getDirectory().getHealth() == DirectoryHealth.FULL
                 && replica.getTopic().config().isCompacted()
-                && replica.getShard().getImage().clusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS
                 && replica.getShard().getTimeMs() >= nextSkipMs
                 && !replica.getLog().getRanges().listHeldRanges().isEmpty();
     }

@@ -4,7 +4,6 @@ import static io.runflat.common.Checks.checkFormat;
 import static io.runflat.replication.protocol.FollowerMessages.BEFORE_MARKER;
 
 import io.netty.buffer.ByteBuf;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.replication.protocol.FollowerMessages;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
@@ -105,13 +104,9 @@ final class InboundStream {
         follower.onData(this, epoch, highWatermark, batches, index, length);
     }
 
-    /**
-     * The leader adopts a start that {@link LogStartRestoration} has kept. A leader of an earlier release lowers none.
-     */
+    /** The leader adopts a start that {@link LogStartRestoration} has kept. */
     private void reportOwnLogStart() {
-        if (replica.getInfo().forcedElectionEpoch() >= 0
-                && replica.getLog().getStartOffset() > 0
-                && replica.getShard().getImage().clusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS) {
+        if (replica.getInfo().forcedElectionEpoch() >= 0 && replica.getLog().getStartOffset() > 0) {
             onLogStart(replica.getLog().getStartOffset());
         }
     }
@@ -131,7 +126,7 @@ final class InboundStream {
         if (highWatermark != null) {
             return replica.getLog().getCommittedOffset() >= highWatermark;
         }
-        if (accepted && !confirmation.hasRequest() && receiver.supportsConfirmations()) {
+        if (accepted && !confirmation.hasRequest()) {
             confirmation.addRequest();
             requestReport(true);
         }

@@ -88,10 +88,6 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
         return stream;
     }
 
-    boolean supportsConfirmations() {
-        return connection.getProtocolVersion() >= LeaderMessages.CONFIRMATION_VERSION;
-    }
-
     boolean hasStream(long streamId) {
         return streams.containsKey(streamId);
     }
@@ -181,7 +177,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
         consumedBytes += message.readableBytes();
         // A client's request may be waiting for the response to a message without entries, which needs no disk write.
         boolean hasEntries = message.readableBytes() > LeaderMessages.HEADER_SIZE;
-        LeaderMessages.readMessage(message, this);
+        LeaderMessages.readMessage(message, connection.getProtocolVersion(), this);
         scheduleSend(target.kind() == ConnectionKind.LIVE
                 && (!hasEntries || consumedBytes > target.kind().getWindowBytes() / 2));
     }

@@ -102,8 +102,7 @@ final class Handover {
 
     private boolean isDeferrable() {
         BrokerInfo self = shard.findBroker(shard.getBrokerId());
-        return self != null
-                && replica.getInfo().isHandoverDeferrable(self, shard.getImage().clusterVersion());
+        return self != null && replica.getInfo().isHandoverDeferrable(self);
     }
 
     private boolean isLeaderHealthy() {

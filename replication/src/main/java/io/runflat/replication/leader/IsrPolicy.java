@@ -5,7 +5,6 @@ import io.runflat.common.DirectoryHealth;
 import io.runflat.control.protocol.AlterPartitionsRequest.Action;
 import io.runflat.control.protocol.AlterPartitionsRequest.Admission;
 import io.runflat.metadata.BrokerInfo;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.Subscription;
@@ -22,15 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which followers a leader proposes to remove from the ISR or to admit, and whether enough are in sync. */
 final class IsrPolicy {
-    /** A controller of an earlier release accepts a confirmation, but records no superseded replica. */
-    private static final long CONFIRMATION_BACKOFF_MS = 10_000;
 
     private final ReplicaState replica;
     private final ShardContext shard;
     private final ReplicaSet replicaSet;
     private final IsrProposer proposer;
     private final LogStartTracker logStart;
-    private long nextConfirmationTimeMs = Long.MIN_VALUE;
 
     IsrPolicy(ReplicaState replica, ReplicaSet replicaSet, IsrProposer proposer, LogStartTracker logStart) {
         this.replica = replica;
@@ -91,7 +87,7 @@ final class IsrPolicy {
         }
         if (!candidatesBySlot.isEmpty()) {
             proposeCandidates(candidatesBySlot.values(), this::findOccupant);
-        } else if (shard.getImage().clusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS) {
+        } else {
             proposeReplacement();
         }
     }
@@ -156,7 +152,6 @@ final class IsrPolicy {
         return replicaSet.findReplica(replica.getInfo().findSlotIsrMember(follower.brokerId));
     }
 
-    /** Cluster version 1 has no incomplete replica, and its proposals have no such list. */
     private void proposeIsr(List<Integer> isr, List<Admission> admissions) {
         List<Integer> incompleteReplicas = replicaSet.getReplicas().stream()
                 .filter(member -> !member.complete && isr.contains(member.brokerId))
@@ -190,7 +185,7 @@ final class IsrPolicy {
         PartitionInfo info = replica.getInfo();
         long highWatermark = replica.getLog().getCommittedOffset();
         boolean completenessChanged = hasCompletenessChanged(info);
-        boolean targetsComplete = info.areTargetsReady(shard.getImage().clusterVersion());
+        boolean targetsComplete = info.areTargetsReady();
         boolean releasePending = !info.getReleasableReplicas().isEmpty();
         boolean minimumRaised = info.recoveryMinInsyncReplicas() < info.minInsyncReplicas();
         boolean confirmationPending = minimumRaised || canSupersedeReplicas(info);
@@ -208,19 +203,12 @@ final class IsrPolicy {
                     && !info.isReleaseAwaitingRepair(replica.getId(), shard::findBroker)) {
                 CodeProbes.recordHit("replication.release_proposed");
                 proposer.proposeChange(Action.RELEASE_REPLICAS, info.isr(), List.of());
-            } else if (confirmationPending
-                    && (minimumRaised || !isConfirmationDelayed())
-                    && replicaSet.hasRequiredCopies(highWatermark)) {
-                nextConfirmationTimeMs = shard.getTimeMs() + CONFIRMATION_BACKOFF_MS;
+            } else if (confirmationPending && replicaSet.hasRequiredCopies(highWatermark)) {
+
                 proposer.proposeChange(Action.CONFIRM_MIN_INSYNC_REPLICAS, info.isr(), List.of());
             }
         }
         return completenessChanged || targetsComplete || releasePending || confirmationPending;
-    }
-
-    private boolean isConfirmationDelayed() {
-        return shard.getImage().clusterVersion() < ClusterVersion.CONFIRMED_DECISIONS
-                && shard.getTimeMs() < nextConfirmationTimeMs;
     }
 
     private static boolean canSupersedeReplicas(PartitionInfo info) {

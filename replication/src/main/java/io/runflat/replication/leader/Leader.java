@@ -8,7 +8,6 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
 import io.runflat.control.protocol.AlterPartitionsRequest.Action;
 import io.runflat.metadata.BrokerInfo;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.PartitionError;
@@ -113,7 +112,6 @@ public final class Leader implements OutboundStream.Listener {
         }
         boolean canServe = epochMarkerCommitted
                 && shard.hasLease()
-                && shard.getImage().clusterVersion() >= ClusterVersion.SLOTS
                 && follower.inIsr
                 && follower.connectionKind == ConnectionKind.LIVE
                 && replica.getInfo().isComplete(brokerId)

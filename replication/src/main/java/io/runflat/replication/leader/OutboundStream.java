@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.LeaderMessages;
 import io.runflat.replication.protocol.Subscription;
@@ -18,12 +17,9 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Sends one partition's log to one follower, from the position of its subscription. */
 final class OutboundStream implements ReplicationSender.Stream {
-    private static final Logger LOG = LoggerFactory.getLogger(OutboundStream.class);
     private static final int MAX_LIVE_BACKLOG_CHUNKS = 8;
 
     /** The leader's reactions to its streams. A stream updates the follower's progress before it calls them. */
@@ -225,10 +221,8 @@ final class OutboundStream implements ReplicationSender.Stream {
                 LeaderMessages.writeCompactionOffsets(message, id, ranges.getPurgeOffset(), ranges.getCleanOffset());
             }
         }
-        if (sender.getProtocolVersion() >= LeaderMessages.AWAITED_RETRIES_VERSION) {
-            retrySender.writeChanges(message, id);
-            lastRetrySender.writeChanges(message, id, replica.getShard().getTimeMs());
-        }
+        retrySender.writeChanges(message, id);
+        lastRetrySender.writeChanges(message, id, replica.getShard().getTimeMs());
         if (confirmationDue) {
             confirmationDue = false;
             CodeProbes.recordHit("replication.follower_log_end_confirmed");
@@ -269,8 +263,7 @@ final class OutboundStream implements ReplicationSender.Stream {
     }
 
     private boolean needsLogOutline() {
-        return sentEpoch < replica.getInfo().forcedElectionEpoch()
-                && replica.getShard().getImage().clusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS;
+        return sentEpoch < replica.getInfo().forcedElectionEpoch();
     }
 
     /** Writes the next piece of a snapshot. Returns whether the stream can continue with the log. */
@@ -291,12 +284,7 @@ final class OutboundStream implements ReplicationSender.Stream {
         if (snapshotSender == null) {
             return true;
         }
-        if (!snapshotSender.writeNextPiece(message, id, sender.getProtocolVersion())) {
-            LOG.warn(
-                    "The producer history of {} is too large for a follower of an older release; upgrade that broker",
-                    log.getPartitionId());
-            return false;
-        }
+        snapshotSender.writeNextPiece(message, id, sender.getProtocolVersion());
         if (!snapshotSender.isComplete()) {
             scheduleSend(MAX_CHUNK_BYTES);
             return false;
@@ -337,9 +325,7 @@ final class OutboundStream implements ReplicationSender.Stream {
                 return status;
             }
             sentEpoch = nextMarker.epoch();
-            if (sender.getProtocolVersion() >= LeaderMessages.EPOCH_MARKER_ID_VERSION) {
-                LeaderMessages.writeEpochMarkerId(message, id, log.findEpochMarkerId(sentEpoch));
-            }
+            LeaderMessages.writeEpochMarkerId(message, id, log.findEpochMarkerId(sentEpoch));
         }
     }
 
@@ -384,23 +370,15 @@ final class OutboundStream implements ReplicationSender.Stream {
         }
         LeaderMessages.finishData(message, batchesIndex);
         if (status == ReadStatus.LOST) {
-            writeLostRange(message, batchesIndex, log.getDamage().describeLostRange(sentOffset, endOffset));
+            writeLostRange(message, log.getDamage().describeLostRange(sentOffset, endOffset));
             return ReadStatus.OK;
         }
         return status;
     }
 
-    /**
-     * Protocol version 1 has no entry for it, so it gets a placeholder batch in the data entry at {@code batchesIndex}.
-     */
-    private void writeLostRange(ByteBuf message, int batchesIndex, LostRange lost) {
+    private void writeLostRange(ByteBuf message, LostRange lost) {
         CodeProbes.recordHit("replication.lost_range_sent");
-        if (sender.getProtocolVersion() == 1) {
-            lost.writePlaceholder(message, sentEpoch);
-            LeaderMessages.finishData(message, batchesIndex);
-        } else {
-            LeaderMessages.writeLostRange(message, id, lost);
-        }
+        LeaderMessages.writeLostRange(message, id, lost);
         sentOffset = lost.range().endOffset();
     }
 

@@ -139,9 +139,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
 
     /** Only a single batch can be that large, since it exceeds {@link #MAX_CHUNK_BYTES}. */
     boolean needsFragments(int sizeBytes) {
-        return sizeBytes > MAX_UNFRAGMENTED_BYTES
-                && kind == ConnectionKind.LIVE
-                && getProtocolVersion() >= LeaderMessages.FRAGMENT_VERSION;
+        return sizeBytes > MAX_UNFRAGMENTED_BYTES && kind == ConnectionKind.LIVE;
     }
 
     boolean belongsTo(BrokerInfo broker) {

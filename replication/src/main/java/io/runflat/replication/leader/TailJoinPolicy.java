@@ -2,7 +2,6 @@ package io.runflat.replication.leader;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.metadata.BrokerInfo;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
@@ -43,7 +42,6 @@ final class TailJoinPolicy {
     private static boolean canSkip(ReplicaState replica, ReplicaProgress follower, long nextOffset) {
         return nextOffset < replica.getLog().getCommittedOffset()
                 && !follower.isRequired()
-                && replica.getShard().getImage().clusterVersion() >= ClusterVersion.SLOTS
                 && !replica.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME);
     }
 

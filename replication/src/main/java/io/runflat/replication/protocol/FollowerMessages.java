@@ -19,7 +19,7 @@ public final class FollowerMessages {
     private static final byte REPORT = 2;
     private static final byte LOG_START_DURABLE = 3;
     private static final byte UNSUBSCRIBE = 4;
-    /** Since version 2. It has the fields of {@link #REPORT}. */
+    /** Has the fields of {@link #REPORT}. */
     private static final byte INCOMPLETE_REPORT = 5;
 
     private static final byte CONFIRMATION_REQUEST = 6;

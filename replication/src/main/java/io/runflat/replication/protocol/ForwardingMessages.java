@@ -6,13 +6,12 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 
 /**
- * The messages with which a broker passes a client's batch to the partition's leader. Since protocol version 2.
+ * The messages with which a broker passes a client's batch to the partition's leader.
  *
- * <p>Since version 3, each message starts with a boolean that says whether it is a probe or its response. The response
- * has the leader's monotonic time, which the following requests return in their {@link Conditions}.
+ * <p>Each message starts with a boolean that says whether it is a probe or its response. The response has the leader's
+ * monotonic time, which the following requests return in their {@link Conditions}.
  */
 public final class ForwardingMessages {
-    public static final int CONDITIONS_VERSION = 3;
 
     private ForwardingMessages() {}
 
@@ -21,16 +20,10 @@ public final class ForwardingMessages {
     }
 
     /** Reads the start of a message. */
-    public static boolean readProbeFlag(ByteBuf message, int protocolVersion) {
-        if (protocolVersion < CONDITIONS_VERSION) {
-            return false;
-        }
+    public static boolean readProbeFlag(ByteBuf message) {
+
         Fields.requireBytes(message, Byte.BYTES);
         return message.readBoolean();
-    }
-
-    public static ByteBuf writeProbeFlag(ByteBuf message, int protocolVersion, boolean isProbe) {
-        return protocolVersion < CONDITIONS_VERSION ? message : message.writeBoolean(isProbe);
     }
 
     public static long readLeaderTimeMs(ByteBuf message) {
@@ -38,8 +31,7 @@ public final class ForwardingMessages {
     }
 
     /**
-     * Precedes a request since version 3. The leader rejects a batch for which the time, the epoch or the version is
-     * outdated.
+     * Precedes a request. The leader rejects a batch for which the time, the epoch or the version is outdated.
      *
      * @param leaderTimeMs from the response to a recent probe
      * @param metadataVersion the ACLs that allowed the batch are at least as new as this version

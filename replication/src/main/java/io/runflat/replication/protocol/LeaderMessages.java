@@ -8,19 +8,16 @@ import io.runflat.storage.LogOutline;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.SnapshotPiece;
 import io.runflat.storage.file.FormatVersion;
+import io.runflat.transport.ProtocolVersions;
 
 /** Encodes and decodes what a leader sends. */
 public final class LeaderMessages {
     public static final int HEADER_SIZE = Long.BYTES;
     public static final int DATA_ENTRY_OVERHEAD = Fields.ENTRY_HEADER_SIZE + Fields.POSITION_SIZE + Integer.BYTES;
 
-    public static final int AWAITED_RETRIES_VERSION = 3;
-    public static final int CONFIRMATION_VERSION = 3;
-    public static final int EPOCH_MARKER_ID_VERSION = 3;
-    public static final int FRAGMENT_VERSION = 3;
-
+    // Type 2 is reserved.
     private static final byte DATA = 1;
-    private static final byte VERSION_1_SNAPSHOT = 2;
+
     private static final byte LOG_START = 3;
     private static final byte DIVERGED = 4;
     private static final byte CLOSED = 5;
@@ -44,8 +41,8 @@ public final class LeaderMessages {
         void onData(long streamId, int epoch, long highWatermark, ByteBuf source, int index, int length);
 
         /**
-         * Since version 3. The bytes from {@code position} of one batch of {@code batchBytes}, which continues the
-         * stream's last data entry. The fragments of two batches are not interleaved.
+         * The bytes from {@code position} of one batch of {@code batchBytes}, which continues the stream's last data
+         * entry. The fragments of two batches are not interleaved.
          */
         void onFragment(long streamId, int batchBytes, int position, ByteBuf fragment);
 
@@ -56,44 +53,40 @@ public final class LeaderMessages {
         void onSnapshotPiece(long streamId, SnapshotPiece piece);
 
         /**
-         * Since version 2. The next snapshot is at the high watermark: the follower keeps its data, and the offsets up
-         * to the snapshot become an absent range of about {@code absentBytes}. The leader's log starts at
-         * {@code startOffset}.
+         * The next snapshot is at the high watermark: the follower keeps its data, and the offsets up to the snapshot
+         * become an absent range of about {@code absentBytes}. The leader's log starts at {@code startOffset}.
          */
         void onSkip(long streamId, long absentBytes, long startOffset);
 
         void onLogStart(long streamId, long startOffset);
 
-        /** Since version 3. Is the first entry if the subscription's position is from before a forced election. */
+        /** Is the first entry if the subscription's position is from before a forced election. */
         void onLogOutline(long streamId, LogOutline outline);
 
-        /** Since version 3. Precedes the data entry that implies the marker. */
+        /** Precedes the data entry that implies the marker. */
         void onEpochMarkerId(long streamId, long markerId);
 
-        /** Since version 2. No replica has the next offsets, which are in the epoch of the last data entry. */
+        /** No replica has the next offsets, which are in the epoch of the last data entry. */
         void onLostRange(long streamId, LostRange lost);
 
         /**
-         * Since version 2. The leader knows that tombstones below {@code purgeOffset} are removed. No replica has
-         * removed any at or above the leader's {@code cleanOffset}.
+         * The leader knows that tombstones below {@code purgeOffset} are removed. No replica has removed any at or
+         * above the leader's {@code cleanOffset}.
          */
         void onCompactionOffsets(long streamId, long purgeOffset, long cleanOffset);
 
-        /** Since version 3. Precedes the entry's batch. */
+        /** Precedes the entry's batch. */
         void onAwaitedRetry(long streamId, AwaitedRetry entry);
 
-        /** Since version 3. */
         void onRetryRemoved(long streamId, long baseOffset);
 
-        /** Since version 3, before a stream's first data. The leader's entries follow in the same message. */
+        /** Precedes a stream's first data. The leader's entries follow in the same message. */
         void onRetriesCleared(long streamId);
 
-        /** Since version 3. Precedes the batches that were appended after the retry. */
+        /** Precedes the batches that were appended after the retry. */
         void onLastRetry(long streamId, LastRetry retry);
 
-        /**
-         * Since version 3. {@code highWatermark} covers every commit before the leader received the follower's request.
-         */
+        /** {@code highWatermark} covers every commit before the leader received the follower's request. */
         void onConfirmation(long streamId, long highWatermark);
 
         /** Ends the stream. {@code epochEnd} ends the leader's highest epoch at or below the follower's last one. */
@@ -131,15 +124,16 @@ public final class LeaderMessages {
                 .writeBytes(batch, length);
     }
 
-    /** A piece in format version 1 is a whole snapshot, and the only kind that protocol version 1 allows. */
+    /** Returns the {@link FormatVersion} of the snapshot pieces on a connection with {@code protocolVersion}. */
+    public static int getSnapshotFormat(int protocolVersion) {
+        return protocolVersion >= ProtocolVersions.SNAPSHOT_FORMAT_4 ? FormatVersion.FOURTH : FormatVersion.THIRD;
+    }
+
+    /** {@code piece} must have the connection's {@linkplain #getSnapshotFormat format}. */
     public static void writeSnapshotPiece(ByteBuf message, long streamId, SnapshotPiece piece) {
-        if (piece.formatVersion() == FormatVersion.FIRST) {
-            Fields.writeEntryHeader(message, VERSION_1_SNAPSHOT, streamId);
-        } else {
-            Fields.writeEntryHeader(message, SNAPSHOT_PIECE, streamId)
-                    .writeBoolean(piece.isFirst())
-                    .writeBoolean(piece.isLast());
-        }
+        Fields.writeEntryHeader(message, SNAPSHOT_PIECE, streamId)
+                .writeBoolean(piece.isFirst())
+                .writeBoolean(piece.isLast());
         Fields.writePosition(message, piece.start());
         message.writeInt(piece.history().length).writeBytes(piece.history());
     }
@@ -201,7 +195,7 @@ public final class LeaderMessages {
         Fields.writeEntryHeader(message, CLOSED, streamId).writeBoolean(nextKind == ConnectionKind.LIVE);
     }
 
-    public static void readMessage(ByteBuf message, Handler handler) {
+    public static void readMessage(ByteBuf message, int protocolVersion, Handler handler) {
         handler.onHeader(Fields.readLong(message));
         while (message.isReadable()) {
             byte type = message.readByte();
@@ -216,14 +210,8 @@ public final class LeaderMessages {
                             message.readInt(),
                             message.readSlice(Fields.readLength(message)));
                 }
-                case VERSION_1_SNAPSHOT ->
-                    handler.onSnapshotPiece(streamId, readPiece(message, true, true, FormatVersion.FIRST));
-                case SNAPSHOT_PIECE -> {
-                    Fields.requireBytes(message, 2 * Byte.BYTES);
-                    handler.onSnapshotPiece(
-                            streamId,
-                            readPiece(message, message.readBoolean(), message.readBoolean(), FormatVersion.CURRENT));
-                }
+                case SNAPSHOT_PIECE ->
+                    handler.onSnapshotPiece(streamId, readPiece(message, getSnapshotFormat(protocolVersion)));
                 case SKIP -> handler.onSkip(streamId, Fields.readLong(message), Fields.readLong(message));
                 case LOST_RANGE -> handler.onLostRange(streamId, LostRange.readFrom(message));
                 case LOG_START -> handler.onLogStart(streamId, Fields.readLong(message));
@@ -257,7 +245,10 @@ public final class LeaderMessages {
         message.skipBytes(length);
     }
 
-    private static SnapshotPiece readPiece(ByteBuf message, boolean isFirst, boolean isLast, int formatVersion) {
+    private static SnapshotPiece readPiece(ByteBuf message, int formatVersion) {
+        Fields.requireBytes(message, 2 * Byte.BYTES);
+        boolean isFirst = message.readBoolean();
+        boolean isLast = message.readBoolean();
         LogPosition start = Fields.readPosition(message);
         byte[] history = new byte[Fields.readLength(message)];
         message.readBytes(history);

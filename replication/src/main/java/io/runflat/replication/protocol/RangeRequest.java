@@ -7,8 +7,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.storage.WorkClass;
 
 /**
- * Asks any replica for its data in a range. The response starts with a {@link RangeResponse}. Protocol version 1 has
- * only {@code partitionId} and {@code offset}.
+ * Asks any replica for its data in a range. The response starts with a {@link RangeResponse}.
  *
  * @param anchorOffset if the replica stores this offset in a range that starts above {@code offset}, the response
  *     starts there; or {@link #NO_ANCHOR}
@@ -21,9 +20,9 @@ public record RangeRequest(PartitionId partitionId, long offset, long endOffset,
         THROTTLED,
         /** A consumer waits for the data. */
         READER,
-        /** Compaction maps the keys, so the response has no compressed blocks. Needs cluster version 3. */
+        /** Compaction maps the keys, so the response has no compressed blocks. */
         COMPACTION,
-        /** A consumer waits for the data, which the requester passes on without storing it. Needs cluster version 3. */
+        /** A consumer waits for the data, which the requester passes on without storing it. */
         PROXIED_READ;
 
         public boolean allowsCompressedBlocks() {
@@ -42,13 +41,11 @@ public record RangeRequest(PartitionId partitionId, long offset, long endOffset,
         return "repair/" + shardIndex;
     }
 
-    public static RangeRequest readFrom(ByteBuf message, int protocolVersion) {
+    public static RangeRequest readFrom(ByteBuf message) {
         PartitionId partitionId = Fields.readPartitionId(message);
         long offset = Fields.readLong(message);
-        return protocolVersion == 1
-                ? new RangeRequest(partitionId, offset, Long.MAX_VALUE, NO_ANCHOR, Purpose.BACKGROUND)
-                : new RangeRequest(
-                        partitionId, offset, Fields.readLong(message), Fields.readLong(message), readPurpose(message));
+        return new RangeRequest(
+                partitionId, offset, Fields.readLong(message), Fields.readLong(message), readPurpose(message));
     }
 
     private static Purpose readPurpose(ByteBuf message) {
@@ -58,11 +55,9 @@ public record RangeRequest(PartitionId partitionId, long offset, long endOffset,
         return Purpose.values()[ordinal];
     }
 
-    public void writeTo(ByteBuf message, int protocolVersion) {
+    public void writeTo(ByteBuf message) {
         Fields.writePartitionId(message, partitionId);
         message.writeLong(offset);
-        if (protocolVersion > 1) {
-            message.writeLong(endOffset).writeLong(anchorOffset).writeByte(purpose.ordinal());
-        }
+        message.writeLong(endOffset).writeLong(anchorOffset).writeByte(purpose.ordinal());
     }
 }

@@ -4,7 +4,6 @@ import static io.runflat.common.Checks.checkFormat;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
-import io.runflat.common.RecordBatches;
 import io.runflat.storage.CompactionState;
 import io.runflat.storage.EpochMarker;
 import io.runflat.storage.EpochMarkerCodec;
@@ -19,7 +18,7 @@ import java.util.List;
  * @param startOffset the start offset of the replica's log
  * @param offset the offset that {@code data} answers for: the requested one, or a higher one for an anchor
  * @param leaderEpoch the epoch of the first batch, if there is one
- * @param markers since version 3, the replica's markers from the first batch to the end of the request
+ * @param markers the replica's markers from the first batch to the end of the request
  */
 public record RangeResponse(long startOffset, long offset, int leaderEpoch, RangeData data, List<EpochMarker> markers) {
     private static final int MAX_HEADER_SIZE = 7 * Long.BYTES + 2 * Integer.BYTES + CompactionState.SIZE;
@@ -33,10 +32,10 @@ public record RangeResponse(long startOffset, long offset, int leaderEpoch, Rang
     }
 
     /** The result refers to {@code message}. */
-    public static RangeResponse readFrom(ByteBuf message, RangeRequest request, int protocolVersion) {
+    public static RangeResponse readFrom(ByteBuf message, RangeRequest request) {
         long startOffset = Fields.readLong(message);
         long missingEndOffset = Fields.readLong(message);
-        long offset = protocolVersion == 1 ? request.offset() : Fields.readLong(message);
+        long offset = Fields.readLong(message);
         checkFormat(
                 request.offset() <= offset && offset <= Math.max(request.offset(), request.anchorOffset()),
                 "Repair response offset does not match the request: offset=%s, request=%s",
@@ -47,11 +46,7 @@ public record RangeResponse(long startOffset, long offset, int leaderEpoch, Rang
                     missingEndOffset > offset ? new RangeData.Missing(missingEndOffset) : new RangeData.Unavailable();
             return new RangeResponse(startOffset, offset, LogPosition.NO_EPOCH, data);
         }
-        if (protocolVersion == 1) {
-            RangeData data = readVersion1Batches(message);
-            return new RangeResponse(
-                    startOffset, offset, RecordBatches.getLeaderEpoch(message, message.readerIndex()), data);
-        }
+
         Fields.requireBytes(message, Integer.BYTES);
         int leaderEpoch = message.readInt();
         OffsetRange range = new OffsetRange(Fields.readLong(message), Fields.readLong(message));
@@ -65,9 +60,7 @@ public record RangeResponse(long startOffset, long offset, int leaderEpoch, Rang
                 "Repair response has an invalid range and held end offset: range=%s, heldEndOffset=%s",
                 range,
                 heldEndOffset);
-        List<EpochMarker> markers = protocolVersion >= LeaderMessages.EPOCH_MARKER_ID_VERSION
-                ? EpochMarkerCodec.readEpochMarkersWithIds(message)
-                : List.of();
+        List<EpochMarker> markers = EpochMarkerCodec.readEpochMarkersWithIds(message);
         return new RangeResponse(
                 startOffset, offset, leaderEpoch, new RangeData.Records(message, range, heldEndOffset, times), markers);
     }
@@ -80,36 +73,15 @@ public record RangeResponse(long startOffset, long offset, int leaderEpoch, Rang
         return data instanceof RangeData.Records records ? records.data().readableBytes() : 0;
     }
 
-    public void writeTo(ByteBuf message, int protocolVersion) {
+    public void writeTo(ByteBuf message) {
         message.writeLong(startOffset).writeLong(data instanceof RangeData.Missing(long endOffset) ? endOffset : 0);
-        if (protocolVersion > 1) {
-            message.writeLong(offset);
-        }
+        message.writeLong(offset);
         if (data instanceof RangeData.Records(ByteBuf bytes, OffsetRange range, long heldEndOffset, WriteTimes times)) {
-            if (protocolVersion > 1) {
-                message.writeInt(leaderEpoch).writeLong(range.startOffset()).writeLong(range.endOffset());
-                message.writeLong(heldEndOffset).writeLong(times.writeTimeMs());
-                times.compaction().writeTo(message);
-            }
-            if (protocolVersion >= LeaderMessages.EPOCH_MARKER_ID_VERSION) {
-                EpochMarkerCodec.writeEpochMarkersWithIds(message, markers);
-            }
+            message.writeInt(leaderEpoch).writeLong(range.startOffset()).writeLong(range.endOffset());
+            message.writeLong(heldEndOffset).writeLong(times.writeTimeMs());
+            times.compaction().writeTo(message);
+            EpochMarkerCodec.writeEpochMarkersWithIds(message, markers);
             message.writeBytes(bytes, bytes.readerIndex(), bytes.readableBytes());
         }
-    }
-
-    private static RangeData readVersion1Batches(ByteBuf message) {
-        long endOffset = 0;
-        for (int index = message.readerIndex();
-                index < message.writerIndex();
-                index += RecordBatches.getSize(message, index)) {
-            checkFormat(
-                    RecordBatches.isValid(message, index, message.writerIndex()),
-                    "Repair response has an invalid batch: index=%s",
-                    index);
-            endOffset = RecordBatches.getEndOffset(message, index);
-        }
-        OffsetRange range = new OffsetRange(RecordBatches.getBaseOffset(message, message.readerIndex()), endOffset);
-        return new RangeData.Records(message, range, Long.MAX_VALUE, WriteTimes.UNKNOWN);
     }
 }

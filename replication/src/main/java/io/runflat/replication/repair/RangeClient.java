@@ -64,7 +64,7 @@ final class RangeClient implements ConnectionListener {
 
     @Override
     public void onMessage(ByteBuf message) {
-        completeRequest(request -> RangeResponse.readFrom(message, request, connection.getProtocolVersion()));
+        completeRequest(request -> RangeResponse.readFrom(message, request));
     }
 
     @Override
@@ -89,7 +89,7 @@ final class RangeClient implements ConnectionListener {
     private void sendOpenRequest() {
         if (connected && openRequest != null) {
             ByteBuf message = connection.allocateMessage(RangeRequest.MAX_SIZE);
-            openRequest.request().writeTo(message, connection.getProtocolVersion());
+            openRequest.request().writeTo(message);
             connection.send(message);
         }
     }

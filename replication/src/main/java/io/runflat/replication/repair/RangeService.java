@@ -67,7 +67,7 @@ public final class RangeService implements ConnectionListener {
 
     @Override
     public void onMessage(ByteBuf message) {
-        RangeRequest request = RangeRequest.readFrom(message, connection.getProtocolVersion());
+        RangeRequest request = RangeRequest.readFrom(message);
         if (prepared != null && prepared.isRequested) {
             throw new MalformedDataException("Repair request " + request + " arrived before the previous response");
         }
@@ -101,9 +101,7 @@ public final class RangeService implements ConnectionListener {
                 ? Math.max(request.offset(), log.getRanges().findRangeStart(request.anchorOffset()))
                 : request.offset();
         RangeEncoding encoding =
-                connection.getProtocolVersion() == 1 || !request.purpose().allowsCompressedBlocks()
-                        ? RangeEncoding.BATCHES
-                        : RangeEncoding.STORED;
+                request.purpose().allowsCompressedBlocks() ? RangeEncoding.STORED : RangeEncoding.BATCHES;
         log.getRanges()
                 .readRange(
                         offset,
@@ -141,21 +139,17 @@ public final class RangeService implements ConnectionListener {
             return;
         }
         ByteBuf message = connection.allocateMessage(content.getMaxSizeBytes());
-        content.writeTo(message, connection.getProtocolVersion());
+        content.writeTo(message);
         response.message = message;
         response.dataBytes = content.getDataBytes();
         response.nextRequest = predictNextRequest(response.request, content.data());
         sendIfReady(response);
     }
 
-    /**
-     * A fetch continues to the end of its range or of the segment. Version 1 names no end, and a throttled fetch needs
-     * no speed.
-     */
+    /** A fetch continues to the end of its range or of the segment. A throttled fetch needs no speed. */
     private @Nullable RangeRequest predictNextRequest(RangeRequest request, RangeData data) {
-        if (!(data instanceof RangeData.Records records)
-                || connection.getProtocolVersion() == 1
-                || request.purpose() == Purpose.THROTTLED) {
+        if (!(data instanceof RangeData.Records records) || request.purpose() == Purpose.THROTTLED) {
+
             return null;
         }
         long offset = records.range().endOffset();

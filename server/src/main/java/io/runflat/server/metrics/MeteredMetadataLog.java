@@ -70,12 +70,6 @@ final class MeteredMetadataLog implements MetadataLog, MetricSource {
         delegate.append(term, entry);
     }
 
-    @Override
-    public void appendVersion1(long term, byte[] entry) {
-        recordAppend(term);
-        delegate.appendVersion1(term, entry);
-    }
-
     private void recordAppend(long term) {
         appendTerm = term;
         appendTimesNanos.add(clock.getMonotonicNanos());

@@ -21,15 +21,19 @@ final class CheckpointFormat {
     /** Like {@link #LOG}, in format version 2. */
     static final byte VERSION_2_LOG = 5;
 
-    static final byte HISTORY = 6;
+    /** Like {@link #HISTORY}, in format version 2 or 3. */
+    static final byte VERSION_3_HISTORY = 6;
+    /** Like {@link #RECEIVED_HISTORY}, in format version 2 or 3. */
+    static final byte VERSION_3_RECEIVED_HISTORY = 7;
+    /** Like {@link #LOG}, in format version 3. */
+    static final byte VERSION_3_LOG = 8;
 
+    // These types imply format version 4, so that a damaged header record loses no log.
+    static final byte HISTORY = 60;
     /** A piece of the snapshot that the log is receiving. */
-    static final byte RECEIVED_HISTORY = 7;
-    /**
-     * The number of preceding records that belong to the log, and its state. The type implies format version 3, so that
-     * a damaged header record loses no log.
-     */
-    static final byte LOG = 8;
+    static final byte RECEIVED_HISTORY = 61;
+    /** The number of preceding records that belong to the log, and its state. */
+    static final byte LOG = 62;
 
     private CheckpointFormat() {}
 

@@ -99,11 +99,15 @@ public final class CheckpointReader {
         switch (type) {
             case CheckpointFormat.HEADER -> FormatVersion.requireSupported(body.getInt(Integer.BYTES), path);
             case CheckpointFormat.BATCHES -> parts.addRun(body);
-            case CheckpointFormat.HISTORY -> parts.addHistoryPiece(body);
-            case CheckpointFormat.RECEIVED_HISTORY -> parts.addReceivedHistoryPiece(body);
+            case CheckpointFormat.VERSION_3_HISTORY -> parts.addHistoryPiece(body, FormatVersion.THIRD);
+            case CheckpointFormat.HISTORY -> parts.addHistoryPiece(body, FormatVersion.FOURTH);
+            case CheckpointFormat.VERSION_3_RECEIVED_HISTORY ->
+                parts.addReceivedHistoryPiece(body, FormatVersion.THIRD);
+            case CheckpointFormat.RECEIVED_HISTORY -> parts.addReceivedHistoryPiece(body, FormatVersion.FOURTH);
             case CheckpointFormat.VERSION_1_LOG -> restoreLog(body, FormatVersion.FIRST);
             case CheckpointFormat.VERSION_2_LOG -> restoreLog(body, FormatVersion.SECOND);
-            case CheckpointFormat.LOG -> restoreLog(body, FormatVersion.CURRENT);
+            case CheckpointFormat.VERSION_3_LOG -> restoreLog(body, FormatVersion.THIRD);
+            case CheckpointFormat.LOG -> restoreLog(body, FormatVersion.FOURTH);
             case CheckpointFormat.SUMMARY -> summary = CheckpointSummary.decodeSummary(body);
             default -> throw new IOException(path + " has the unknown record type " + type);
         }

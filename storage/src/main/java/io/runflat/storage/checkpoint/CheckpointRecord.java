@@ -1,5 +1,6 @@
 package io.runflat.storage.checkpoint;
 
+import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.history.HistoryImage;
 import io.runflat.storage.log.LogImage;
 import java.nio.ByteBuffer;
@@ -31,6 +32,7 @@ record CheckpointRecord(byte type, Supplier<ByteBuffer> bodyEncoder) {
     private static void addPieces(byte type, HistoryImage history, List<CheckpointRecord> records) {
         IntStream.range(0, history.getPieceCount())
                 .forEach(index -> records.add(new CheckpointRecord(
-                        type, () -> history.encodePiece(index).nioBuffer())));
+                        type,
+                        () -> history.encodePiece(index, FormatVersion.CURRENT).nioBuffer())));
     }
 }

@@ -11,7 +11,9 @@ public final class FormatVersion {
 
     public static final int THIRD = 3;
 
-    public static final int CURRENT = 4;
+    public static final int FOURTH = 4;
+
+    public static final int CURRENT = FOURTH;
 
     private FormatVersion() {}
 

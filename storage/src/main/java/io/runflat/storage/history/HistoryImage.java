@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.storage.EpochMarker;
 import io.runflat.storage.EpochMarkerCodec;
-import io.runflat.storage.file.FormatVersion;
 import java.util.List;
 
 /**
@@ -15,34 +14,26 @@ import java.util.List;
  */
 public record HistoryImage(List<EpochMarker> markers, ProducerRows producers) {
     private static final int MAX_MARKERS_PER_PIECE = 2048;
-    private static final int VERSION_1_ROW_BYTES = 104;
+    private static final int ESTIMATED_ROW_BYTES = 104;
 
     /** At least 1. */
     public int getPieceCount() {
         return Math.max(1, Math.max(Math.ceilDiv(markers.size(), MAX_MARKERS_PER_PIECE), producers.getPieceCount()));
     }
 
-    public ByteBuf encodePiece(int pieceIndex) {
+    public ByteBuf encodePiece(int pieceIndex, int formatVersion) {
         int startIndex = Math.clamp((long) pieceIndex * MAX_MARKERS_PER_PIECE, 0, markers.size());
         List<EpochMarker> pieceMarkers =
                 markers.subList(startIndex, Math.min(startIndex + MAX_MARKERS_PER_PIECE, markers.size()));
         ByteBuf output = EpochMarkerCodec.writeEpochMarkers(Unpooled.buffer(), pieceMarkers);
-        producers.encodePiece(pieceIndex, output, FormatVersion.CURRENT);
+        producers.encodePiece(pieceIndex, output, formatVersion);
         return EpochMarkerCodec.writeIds(output, pieceMarkers);
     }
 
-    /** Also an estimate of the heap that this image retains. */
-    public long getVersion1SizeBytes() {
+    /** Returns an estimate of the heap that this image retains. */
+    public long estimateHeapBytes() {
         return 2 * Integer.BYTES
                 + (long) markers.size() * EpochMarkerCodec.MARKER_BYTES
-                + (long) producers.getRowCount() * VERSION_1_ROW_BYTES;
-    }
-
-    /** Format version 1 has the whole history in one piece. */
-    public ByteBuf encodeVersion1() {
-        ByteBuf output = EpochMarkerCodec.writeEpochMarkers(Unpooled.buffer(), markers)
-                .capacity(Math.toIntExact(getVersion1SizeBytes()));
-        producers.encodeVersion1(output);
-        return output;
+                + (long) producers.getRowCount() * ESTIMATED_ROW_BYTES;
     }
 }

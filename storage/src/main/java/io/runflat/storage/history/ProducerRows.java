@@ -63,11 +63,6 @@ public final class ProducerRows {
         encodeTimes(inheritedRows, inheritedStartRow, inheritedEndRow, output);
     }
 
-    /** Writes all rows as one piece of any size, as readers of version 1 expect. */
-    public void encodeVersion1(ByteBuf output) {
-        encodeRows(rows, 0, rows.getRowCount(), output, 1);
-    }
-
     /** Reads a count and adds that many rows to {@code target}. */
     static void decodeRows(RowArray target, ByteBuf input, int formatVersion, long nowMs) {
         int rowWords = getRowWords(formatVersion);

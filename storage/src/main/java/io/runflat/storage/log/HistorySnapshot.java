@@ -4,9 +4,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.runflat.common.LogPosition;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.SnapshotPiece;
-import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.history.HistoryImage;
-import org.jspecify.annotations.Nullable;
 
 record HistorySnapshot(LogPosition start, HistoryImage history) implements LogSnapshot {
     @Override
@@ -22,21 +20,12 @@ record HistorySnapshot(LogPosition start, HistoryImage history) implements LogSn
     }
 
     @Override
-    public SnapshotPiece encodePiece(int pieceIndex) {
+    public SnapshotPiece encodePiece(int pieceIndex, int formatVersion) {
         return new SnapshotPiece(
                 start,
                 pieceIndex == 0,
                 pieceIndex == getPieceCount() - 1,
-                FormatVersion.CURRENT,
-                ByteBufUtil.getBytes(history.encodePiece(pieceIndex)));
-    }
-
-    @Override
-    public @Nullable SnapshotPiece encodeVersion1(int maxBytes) {
-        if (history.getVersion1SizeBytes() > maxBytes) {
-            return null;
-        }
-        return new SnapshotPiece(
-                start, true, true, FormatVersion.FIRST, ByteBufUtil.getBytes(history.encodeVersion1()));
+                formatVersion,
+                ByteBufUtil.getBytes(history.encodePiece(pieceIndex, formatVersion)));
     }
 }

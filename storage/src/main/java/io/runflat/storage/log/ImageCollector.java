@@ -65,7 +65,7 @@ public final class ImageCollector {
             if (!log.core.isClosed()) {
                 images.add(log.createImage());
                 stateBytes += images.getLast().state().length
-                        + images.getLast().history().getVersion1SizeBytes();
+                        + images.getLast().history().estimateHeapBytes();
             }
         }
         if (!images.isEmpty()) {

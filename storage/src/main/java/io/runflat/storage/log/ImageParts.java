@@ -1,7 +1,6 @@
 package io.runflat.storage.log;
 
 import io.netty.buffer.ByteBuf;
-import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.history.HistoryBuilder;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,14 +31,14 @@ public final class ImageParts {
         unflushedRuns.add(batches);
     }
 
-    public void addHistoryPiece(ByteBuf piece) {
+    public void addHistoryPiece(ByteBuf piece, int formatVersion) {
         recordCount++;
-        history.addPiece(piece, FormatVersion.CURRENT, nowMs);
+        history.addPiece(piece, formatVersion, nowMs);
     }
 
-    public void addReceivedHistoryPiece(ByteBuf piece) {
+    public void addReceivedHistoryPiece(ByteBuf piece, int formatVersion) {
         recordCount++;
         receivedHistory = Objects.requireNonNullElseGet(receivedHistory, HistoryBuilder::new)
-                .addPiece(piece, FormatVersion.CURRENT, nowMs);
+                .addPiece(piece, formatVersion, nowMs);
     }
 }

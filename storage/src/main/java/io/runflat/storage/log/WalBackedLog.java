@@ -23,6 +23,7 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.ReadStatus;
 import io.runflat.storage.SnapshotPiece;
+import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.history.HistoryBuilder;
 import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.memory.TailChunk;
@@ -177,10 +178,7 @@ final class WalBackedLog implements PartitionLog {
         if (core.isClosed()) {
             return;
         }
-        if (RecordBatches.isPlaceholder(source, index)) {
-            appendLostRange(LostRange.readPlaceholder(source, index));
-            return;
-        }
+
         int producerCount = state.producers.getProducerCount();
         TailChunk chunk = state.appendBatch(source, index, length, shard.getTickTimeMs());
         if (state.producers.getProducerCount() > producerCount) {
@@ -414,7 +412,7 @@ final class WalBackedLog implements PartitionLog {
     private void receiveSnapshot(LogSnapshot snapshot) {
         if (!snapshot.equals(receivedSnapshot)) {
             for (int pieceIndex = 0; pieceIndex < snapshot.getPieceCount(); pieceIndex++) {
-                receiveSnapshotPiece(snapshot.encodePiece(pieceIndex));
+                receiveSnapshotPiece(snapshot.encodePiece(pieceIndex, FormatVersion.CURRENT));
             }
         }
         receivedSnapshot = null;

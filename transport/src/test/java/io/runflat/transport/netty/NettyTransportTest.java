@@ -242,23 +242,23 @@ class NettyTransportTest {
 
     @Test
     void oversizedMessageClosesOnlyItsConnection() throws Exception {
-        connect(createTransport(1, 2), "record", opened -> send(opened, new byte[Connection.MAX_MESSAGE_SIZE + 1]));
+        connect(createTransport(3, 4), "record", opened -> send(opened, new byte[Connection.MAX_MESSAGE_SIZE + 1]));
         assertThat(clientEvents.closeCause.get()).isEqualTo(CloseCause.FAILED);
 
-        connect(createTransport(1, 2), "record", opened -> send(opened, new byte[] {7}));
+        connect(createTransport(3, 4), "record", opened -> send(opened, new byte[] {7}));
         assertThat(serverEvents.messages.take()).containsExactly(7);
     }
 
     @Test
     void closesTheConnectionAfterAChecksumMismatch() throws Exception {
         try (Socket socket = openSocket()) {
-            ByteBuf handshake = new Handshake(new ProtocolVersions(1, 1), "cluster", "record").encode(allocator);
+            ByteBuf handshake = new Handshake(new ProtocolVersions(3, 3), "cluster", "record").encode(allocator);
             socket.getOutputStream().write(ByteBufUtil.getBytes(handshake));
             handshake.release();
             ByteBuf expectedReply = Unpooled.buffer()
                     .writeInt(Short.BYTES)
-                    .writeInt(Frames.computeChecksum(Unpooled.copyShort(1), 0, Short.BYTES))
-                    .writeShort(1);
+                    .writeInt(Frames.computeChecksum(Unpooled.copyShort(3), 0, Short.BYTES))
+                    .writeShort(3);
             assertThat(socket.getInputStream().readNBytes(Frames.HEADER_SIZE + Short.BYTES))
                     .isEqualTo(ByteBufUtil.getBytes(expectedReply));
             socket.getOutputStream().write(new byte[] {0, 0, 0, 1, 0, 0, 0, 0, 42});
