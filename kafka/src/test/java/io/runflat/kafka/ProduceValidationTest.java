@@ -20,6 +20,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.kafka.record.BatchValidator;
 import io.runflat.kafka.record.DecompressionLimitException;
 import io.runflat.kafka.record.RecordComparison;
+import io.runflat.kafka.record.RecordRules;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.testkit.ChecksumCollisions;
 import java.io.IOException;
@@ -95,9 +96,9 @@ class ProduceValidationTest extends ProduceFixture {
         ByteBuf batch = Unpooled.wrappedBuffer(
                 replaceRecords(createBatch("snappy", 10, 1), Snappy.compress(new byte[100_001])));
 
-        assertThatThrownBy(() -> BatchValidator.checkRecords(batch, 0, 100_000))
+        assertThatThrownBy(() -> BatchValidator.checkRecords(batch, 0, 100_000, RecordRules.NONE))
                 .isInstanceOf(DecompressionLimitException.class);
-        assertThatThrownBy(() -> BatchValidator.checkRecords(batch, 0, 100_001))
+        assertThatThrownBy(() -> BatchValidator.checkRecords(batch, 0, 100_001, RecordRules.NONE))
                 .isInstanceOf(MalformedDataException.class);
     }
 

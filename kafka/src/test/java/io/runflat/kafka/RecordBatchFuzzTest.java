@@ -9,6 +9,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.kafka.record.BatchValidator;
 import io.runflat.kafka.record.DecompressionLimitException;
 import io.runflat.kafka.record.RecordPosition;
+import io.runflat.kafka.record.RecordRules;
 import io.runflat.testkit.fuzz.FuzzMessage;
 import io.runflat.testkit.fuzz.FuzzTest;
 import java.io.IOException;
@@ -72,7 +73,11 @@ class RecordBatchFuzzTest extends FuzzTest {
             return;
         }
         try {
-            BatchValidator.checkRecords(buffer, 0, LIMIT_BYTES);
+            if (BatchValidator.checkRecords(buffer, 0, LIMIT_BYTES, RecordRules.NONE)
+                            .invalidRecords()
+                    != null) {
+                return;
+            }
         } catch (MalformedDataException | DecompressionLimitException _) {
             return;
         }

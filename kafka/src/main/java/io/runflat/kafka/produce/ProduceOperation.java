@@ -4,18 +4,23 @@ import io.runflat.common.Clock;
 import io.runflat.common.PartitionId;
 import io.runflat.kafka.connection.InFlightRequest;
 import io.runflat.kafka.connection.RequestMetrics;
+import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.kafka.memory.HeldBatchMemory;
+import io.runflat.kafka.memory.RequestHeap;
 import io.runflat.kafka.protocol.BrokerAddress;
 import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.protocol.LeaderHint;
 import io.runflat.kafka.protocol.Partitions;
+import io.runflat.kafka.record.InvalidRecords;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shards;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
@@ -30,7 +35,14 @@ final class ProduceOperation {
     private static final int MIN_TIMEOUT_MS = 100;
     private static final int MAX_TIMEOUT_MS = 60_000;
     private static final int MIN_STORAGE_ERROR_VERSION = 4;
+    private static final int MIN_RECORD_ERROR_VERSION = 8;
     private static final int MIN_HINT_VERSION = 10;
+
+    /**
+     * The request's heap estimate covers so many record errors per batch. Clients apply the batch's error code to a
+     * single one, although that code may be for an unlisted record.
+     */
+    private static final int GUARANTEED_RECORD_ERROR_COUNT = 2;
 
     /** Clients that send older versions, such as librdkafka, do not retry THROTTLING_QUOTA_EXCEEDED. */
     private static final int MIN_QUOTA_ERROR_VERSION = 11;
@@ -50,6 +62,7 @@ final class ProduceOperation {
     private final AtomicInteger unappendedPartCount = new AtomicInteger(1);
     private final AtomicInteger incompletePartCount = new AtomicInteger(1);
     private volatile @Nullable Errors lastError;
+    private int reservedRecordErrorCount;
 
     ProduceOperation(
             ProduceRequestData data, InFlightRequest request, Shards shards, AtomicLong lastCommittedArrivalMs) {
@@ -140,6 +153,37 @@ final class ProduceOperation {
                                 + "new producers are accepted when idle ones expire");
             default -> new ApiError(Partitions.convertError(error));
         };
+    }
+
+    /** Returns the record errors for a batch of {@code recordCount} records, and charges their memory. */
+    List<BatchIndexAndErrorMessage> listRecordErrors(InvalidRecords invalidRecords, int recordCount) {
+        List<BatchIndexAndErrorMessage> errors =
+                invalidRecords.listErrors(reserveRecordErrors(invalidRecords.getListedCount()));
+        // librdkafka reports all records of the batch as invalid unless the list has several entries.
+        return software == ClientSoftware.LIBRDKAFKA && errors.size() == 1 && recordCount > 1
+                ? List.of(errors.getFirst(), errors.getFirst())
+                : errors;
+    }
+
+    /**
+     * Returns how many of a batch's {@code errorCount} record errors the response may list. The limit per request
+     * bounds the time of encoding them on an event loop.
+     */
+    private synchronized int reserveRecordErrors(int errorCount) {
+        if (acks == 0 || getVersion() < MIN_RECORD_ERROR_VERSION) {
+            return 0;
+        }
+        int guaranteedCount = Math.min(errorCount, GUARANTEED_RECORD_ERROR_COUNT);
+        int extraCount =
+                Math.min(errorCount - guaranteedCount, InvalidRecords.MAX_LISTED_COUNT - reservedRecordErrorCount);
+        ClientMemory memory = request.getConnection().getMemory();
+        if (extraCount == 0
+                || memory.getBudget(ClientMemory.Pool.OTHER_RESPONSES).isExhausted()
+                || !request.tryReserveHeap((long) extraCount * RequestHeap.BYTES_PER_FIELD)) {
+            return guaranteedCount;
+        }
+        reservedRecordErrorCount += extraCount;
+        return guaranteedCount + extraCount;
     }
 
     TopicProduceResponse addTopicResponse(TopicProduceData topicData) {

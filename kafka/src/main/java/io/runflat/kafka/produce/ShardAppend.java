@@ -3,12 +3,15 @@ package io.runflat.kafka.produce;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.PartitionId;
+import io.runflat.common.RecordBatches;
 import io.runflat.common.RecordStage;
 import io.runflat.kafka.codec.RequestFrameDecoder;
 import io.runflat.kafka.record.BatchValidator;
 import io.runflat.kafka.record.DecompressionLimitException;
+import io.runflat.kafka.record.InvalidRecords;
 import io.runflat.kafka.record.RecordComparison;
 import io.runflat.kafka.record.RecordReader;
+import io.runflat.kafka.record.RecordRules;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
@@ -17,6 +20,7 @@ import io.runflat.replication.PartitionError;
 import io.runflat.replication.RejectionHistory;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
@@ -175,6 +179,7 @@ final class ShardAppend {
         private final PartitionProduceResponse response;
         private ApiError validationError = ApiError.NONE;
         private ApiError topicRuleError = ApiError.NONE;
+        private List<BatchIndexAndErrorMessage> recordErrors = List.of();
         private @Nullable Partition partition;
         private @Nullable ByteBuf batchCopy;
 
@@ -199,10 +204,13 @@ final class ShardAppend {
                 return;
             }
             try {
+                RecordRules rules = RecordRules.createRules(
+                        config, queue.getShard().getLoop().getClock());
                 BatchValidator.RecordSummary records =
-                        BatchValidator.checkRecords(range.frame(), range.index(), limitBytes);
-                topicRuleError = BatchValidator.checkTopicRules(
-                        records, config, queue.getShard().getLoop().getClock());
+                        BatchValidator.checkRecords(range.frame(), range.index(), limitBytes, rules);
+                if (records.invalidRecords() != null) {
+                    setRecordErrors(records.invalidRecords());
+                }
                 long byteCount = records.decompressedBytes();
                 decompressedBytes +=
                         byteCount == 0 ? 0 : Math.min(Math.max(byteCount, MIN_DECOMPRESSED_BYTES), limitBytes);
@@ -213,6 +221,16 @@ final class ShardAppend {
             }
         }
 
+        private void setRecordErrors(InvalidRecords invalidRecords) {
+            recordErrors = operation.listRecordErrors(
+                    invalidRecords, RecordBatches.getRecordCount(range.frame(), range.index()));
+            if (invalidRecords.isMalformed()) {
+                validationError = invalidRecords.createBatchError();
+            } else {
+                topicRuleError = invalidRecords.createBatchError();
+            }
+        }
+
         void appendBatch() {
             partition = queue.getShard().findPartition(partitionId);
             RejectionHistory rejections = origin.rejections();
@@ -220,12 +238,12 @@ final class ShardAppend {
                 earlierRejection.addToHistory(rejections, partitionId);
             }
             if (violatesTopicRules() && !mayBeStoredRetry()) {
-                failBatch(topicRuleError);
+                failInvalidBatch(topicRuleError);
             } else if (validationError.isFailure()) {
                 if (validationError.is(Errors.CORRUPT_MESSAGE)) {
                     rejections.recordCorruptBatch(partitionId, range.readIdentity(), origin);
                 }
-                failBatch(validationError);
+                failInvalidBatch(validationError);
             } else if (partition == null) {
                 queue.getShard().redirectAppend(partitionId, range.frame(), range.index(), range.length(), this);
             } else {
@@ -255,8 +273,10 @@ final class ShardAppend {
                 }
                 committedBytes += range.length();
                 completeBatch();
+            } else if (error == PartitionError.TOPIC_RULE_VIOLATED) {
+                failInvalidBatch(topicRuleError);
             } else {
-                failBatch(error == PartitionError.TOPIC_RULE_VIOLATED ? topicRuleError : operation.convertError(error));
+                failBatch(operation.convertError(error));
             }
         }
 
@@ -293,6 +313,11 @@ final class ShardAppend {
         public boolean haveSameRecords(ByteBuf batch, ByteBuf storedBatch) {
             return batch.readableBytes() <= config.maxMessageBytes()
                     && RecordComparison.haveSameRecords(batch, storedBatch);
+        }
+
+        private void failInvalidBatch(ApiError error) {
+            response.setRecordErrors(recordErrors);
+            failBatch(error);
         }
 
         private void failBatch(ApiError error) {

@@ -1,14 +1,14 @@
 package io.runflat.kafka.record;
 
 import io.netty.buffer.ByteBuf;
-import io.runflat.common.Clock;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
+import io.runflat.kafka.record.InvalidRecords.Violation;
 import io.runflat.metadata.TopicConfig;
-import io.runflat.metadata.TopicSetting;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.requests.ApiError;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the records field of a Produce request and corrects the batch's maximum timestamp in place. */
 public final class BatchValidator {
@@ -17,10 +17,9 @@ public final class BatchValidator {
     private static final int MIN_ZSTD_PRODUCE_VERSION = 7;
     private static final int MAGIC_END_INDEX = 17;
 
-    private static final long NO_TIMESTAMP = -1;
-
-    /** {@code minTimestampMs} ignores records without a timestamp. */
-    public record RecordSummary(long decompressedBytes, long minTimestampMs, long maxTimestampMs, boolean hasAllKeys) {}
+    /** {@code invalidRecords} is null if all records are valid. */
+    public record RecordSummary(
+            long decompressedBytes, @Nullable InvalidRecords invalidRecords) {}
 
     private BatchValidator() {}
 
@@ -58,24 +57,21 @@ public final class BatchValidator {
     /**
      * Checks every record of a batch that passed {@link #checkHeader}.
      *
-     * @throws MalformedDataException if the records are invalid
+     * @throws MalformedDataException if the records cannot be decoded
      * @throws DecompressionLimitException if they decompress to more than {@code limitBytes}
      */
-    public static RecordSummary checkRecords(ByteBuf buffer, int index, long limitBytes) {
+    public static RecordSummary checkRecords(ByteBuf buffer, int index, long limitBytes, RecordRules rules) {
         int recordCount = RecordBatches.getRecordCount(buffer, index);
         try (RecordReader reader = RecordReader.openBatch(buffer, index, limitBytes)) {
-            boolean hasAllKeys = true;
-            long minTimestamp = Long.MAX_VALUE;
+            InvalidRecords invalidRecords = null;
             long maxTimestamp = Long.MIN_VALUE;
             for (int i = 0; i < recordCount; i++) {
                 reader.readRecord();
-                if (reader.getOffsetDelta() != i) {
-                    throw new MalformedDataException("record " + i + " has offset delta " + reader.getOffsetDelta());
+                Violation violation = findViolation(reader, i, rules);
+                if (violation != null) {
+                    invalidRecords = invalidRecords == null ? new InvalidRecords(rules) : invalidRecords;
+                    invalidRecords.addRecord(i, violation);
                 }
-                hasAllKeys &= reader.hasKey();
-                minTimestamp = reader.getTimestamp() == NO_TIMESTAMP
-                        ? minTimestamp
-                        : Math.min(minTimestamp, reader.getTimestamp());
                 maxTimestamp = Math.max(maxTimestamp, reader.getTimestamp());
             }
             if (reader.hasRemainingBytes()) {
@@ -85,7 +81,7 @@ public final class BatchValidator {
                 RecordBatches.setAttributesAndMaxTimestamp(
                         buffer, index, RecordBatches.getAttributes(buffer, index), maxTimestamp);
             }
-            return new RecordSummary(reader.getDecompressedBytes(), minTimestamp, maxTimestamp, hasAllKeys);
+            return new RecordSummary(reader.getDecompressedBytes(), invalidRecords);
         }
     }
 
@@ -97,29 +93,14 @@ public final class BatchValidator {
                 : ApiError.NONE;
     }
 
-    public static ApiError checkTopicRules(RecordSummary records, TopicConfig config, Clock clock) {
-        return !records.hasAllKeys() && config.isCompacted()
-                ? createInvalidRecordError("a topic with cleanup.policy=compact cannot accept a record without a key")
-                : checkTimestamps(records, config, clock);
-    }
-
-    private static ApiError checkTimestamps(RecordSummary records, TopicConfig config, Clock clock) {
-        long beforeMs = config.getLimit(TopicSetting.MESSAGE_TIMESTAMP_BEFORE_MAX_MS);
-        long afterMs = config.getLimit(TopicSetting.MESSAGE_TIMESTAMP_AFTER_MAX_MS);
-        if (config.logAppendTime() || (beforeMs == Long.MAX_VALUE && afterMs == Long.MAX_VALUE)) {
-            return ApiError.NONE;
+    private static @Nullable Violation findViolation(RecordReader reader, int recordIndex, RecordRules rules) {
+        if (reader.getOffsetDelta() != recordIndex) {
+            return Violation.OFFSET_DELTA;
         }
-        long nowMs = Math.max(0, clock.getWallClockMs());
-        long minMs = nowMs - beforeMs;
-        long maxMs = nowMs + Math.min(afterMs, Long.MAX_VALUE - nowMs);
-        if (records.minTimestampMs() >= minMs && records.maxTimestampMs() <= maxMs) {
-            return ApiError.NONE;
+        if (rules.requiresKey() && !reader.hasKey()) {
+            return Violation.MISSING_KEY;
         }
-        return new ApiError(
-                Errors.INVALID_TIMESTAMP,
-                "batch has timestamps from " + records.minTimestampMs() + " to " + records.maxTimestampMs()
-                        + ", but message.timestamp.before.max.ms and message.timestamp.after.max.ms allow " + minMs
-                        + " to " + maxMs);
+        return rules.allowsTimestamp(reader.getTimestamp()) ? null : Violation.TIMESTAMP;
     }
 
     private static ApiError checkAttributes(short attributes, short version) {
