@@ -69,6 +69,15 @@ class StaticMembershipTest {
     }
 
     @Test
+    void memberThatHasClearedItsIdIsNotFencedAndCanRejoin() {
+        follower.memberId = "";
+
+        assertThat(follower.commitOffset(ORDERS_0, 1)).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
+        assertThat(follower.sendHeartbeat()).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
+        assertThat(follower.joinGroup().error()).isEqualTo(GroupError.NONE);
+    }
+
+    @Test
     void fencesWaitingJoinOfPredecessor() {
         var join = leader.startJoin();
         completeRebalance(restartedLeader, follower);

@@ -50,9 +50,12 @@ final class Members {
         return member != null && (instanceId == null || instanceId.equals(member.getInstanceId())) ? member : null;
     }
 
-    /** Returns why {@link #findByIdentity} found no member. */
+    /**
+     * Returns why {@link #findByIdentity} found no member. An empty member ID was never fenced: librdkafka clears its ID at its
+     * session timeout and still commits with its instance ID, and must be able to rejoin.
+     */
     GroupError getIdentityError(MemberIdentity identity) {
-        return findByInstanceId(identity.instanceId()) == null
+        return identity.memberId().isEmpty() || findByInstanceId(identity.instanceId()) == null
                 ? GroupError.UNKNOWN_MEMBER_ID
                 : GroupError.FENCED_INSTANCE_ID;
     }
