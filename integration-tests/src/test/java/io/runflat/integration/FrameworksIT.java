@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -159,6 +160,7 @@ class FrameworksIT {
             source.createTopic(new NewTopic("large", 1, (short) 3).configs(Map.of("max.message.bytes", "4000000")));
             source.produceValues("large", largeValues, Map.of("max.request.size", 4_000_000));
             List<String> compressedValues = createCompressedTopic(source);
+            List<String> committedValues = createTransactionalTopic(source);
 
             try (ExternalCommand mirrorMaker = startJava(MirrorMaker.class, writeMirrorMakerSettings(kafka))) {
                 waitForValue(mirrorMaker, (long) RECORD_COUNT, () -> sumCommittedOffsets("billing"));
@@ -170,6 +172,8 @@ class FrameworksIT {
                         mirrorMaker,
                         true,
                         () -> readValues(clients, "compressed").contains(compressedValues.getLast()));
+                waitForValue(mirrorMaker, true, () -> readValues(clients, "payments").contains(committedValues.getLast()));
+                assertThat(readValues(clients, "payments")).isEqualTo(committedValues);
                 resetOffsetsAsDocumented(List.of("orders", "expired", "compacted"));
                 waitForValue(
                         mirrorMaker,
@@ -198,6 +202,31 @@ class FrameworksIT {
                 .configs(Map.of("retention.bytes", "1048576", "segment.bytes", "1048576")));
         source.produceValues("compressed", values, Map.of("compression.type", "gzip"));
         return values;
+    }
+
+    /** Commits 800 values and aborts 200, in transactions of 100. Returns the committed values. */
+    private static List<String> createTransactionalTopic(JavaClients source) throws Exception {
+        source.createTopic(new NewTopic("payments", 1, (short) 3));
+        List<String> values = JavaClients.createValues(1_000);
+        List<String> committedValues = new ArrayList<>();
+        try (KafkaProducer<String, String> producer = source.createProducer(Map.of("transactional.id", "payments"))) {
+            producer.initTransactions();
+            for (int startIndex = 0; startIndex < values.size(); startIndex += 100) {
+                List<String> transactionValues = values.subList(startIndex, startIndex + 100);
+                producer.beginTransaction();
+                for (String value : transactionValues) {
+                    var _ = producer.send(new ProducerRecord<>("payments", value));
+                }
+                producer.flush();
+                if (startIndex % 500 == 200) {
+                    producer.abortTransaction();
+                } else {
+                    producer.commitTransaction();
+                    committedValues.addAll(transactionValues);
+                }
+            }
+        }
+        return committedValues;
     }
 
     /** Creates two partitions in which no record remains at or below the group's offset. */
