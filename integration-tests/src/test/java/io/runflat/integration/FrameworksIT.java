@@ -172,7 +172,8 @@ class FrameworksIT {
                         mirrorMaker,
                         true,
                         () -> readValues(clients, "compressed").contains(compressedValues.getLast()));
-                waitForValue(mirrorMaker, true, () -> readValues(clients, "payments").contains(committedValues.getLast()));
+                waitForValue(
+                        mirrorMaker, true, () -> readValues(clients, "payments").contains(committedValues.getLast()));
                 assertThat(readValues(clients, "payments")).isEqualTo(committedValues);
                 resetOffsetsAsDocumented(List.of("orders", "expired", "compacted"));
                 waitForValue(

@@ -51,8 +51,8 @@ final class Members {
     }
 
     /**
-     * Returns why {@link #findByIdentity} found no member. An empty member ID was never fenced: librdkafka clears its ID at its
-     * session timeout and still commits with its instance ID, and must be able to rejoin.
+     * Returns why {@link #findByIdentity} found no member. An empty member ID was never fenced: librdkafka clears its
+     * ID at its session timeout and still commits with its instance ID, and must be able to rejoin.
      */
     GroupError getIdentityError(MemberIdentity identity) {
         return identity.memberId().isEmpty() || findByInstanceId(identity.instanceId()) == null

@@ -65,9 +65,6 @@ final class OffsetWriteApis implements ApiFamily {
     private void commitOffsets(OffsetCommitRequestData request, RequestContext context) {
         ClusterImage image = shards.getImage();
         Permissions permissions = context.getPermissions();
-        // A client that is not a member may copy offsets with the leader epochs of another topic or cluster.
-        boolean hasConsumedEpochs = request.generationIdOrMemberEpoch() >= 0
-                && context.getClientSoftware().commitsConsumedLeaderEpoch();
         SortedMap<PartitionId, CommittedOffset> offsets = new TreeMap<>();
         for (var topic : request.topics()) {
             ResolvedTopic resolved =
@@ -77,8 +74,8 @@ final class OffsetWriteApis implements ApiFamily {
                 if (partitionId != null) {
                     String metadata = Objects.requireNonNullElse(partition.committedMetadata(), "");
                     int leaderEpoch = partition.committedLeaderEpoch();
-                    boolean isFromPredecessor = hasConsumedEpochs
-                            && Objects.requireNonNull(resolved.topic()).isPredecessorEpoch(leaderEpoch);
+                    boolean isFromPredecessor =
+                            Objects.requireNonNull(resolved.topic()).isPredecessorEpoch(leaderEpoch);
                     offsets.put(
                             partitionId,
                             new CommittedOffset(

@@ -67,14 +67,6 @@ public enum ClientSoftware {
         return this == JAVA || this == LIBRDKAFKA;
     }
 
-    /**
-     * Returns whether a commit has the leader epoch of the last consumed record. Sarama repeats the epoch that it has
-     * fetched.
-     */
-    public boolean commitsConsumedLeaderEpoch() {
-        return this == JAVA || this == LIBRDKAFKA;
-    }
-
     private static ClientSoftware classifyName(String softwareName) {
         return switch (softwareName) {
             case "apache-kafka-java" -> JAVA;

@@ -178,7 +178,7 @@ class MembershipApisTest {
         "JAVA, 8, true, 42:8",
         "JAVA, -1, true, 42:-1",
         "JAVA, 0, false, 42:0",
-        "OTHER, 0, true, 42:0"
+        "OTHER, 0, true, 0:8"
     })
     void membersPositionInADeletedTopicIsReplacedForEveryClient(
             ClientSoftware software, int leaderEpoch, boolean hasPredecessor, String expectedPosition) {

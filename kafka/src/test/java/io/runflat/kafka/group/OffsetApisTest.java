@@ -40,7 +40,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OffsetApisTest {
     private static final Uuid ORDERS_ID = new Uuid(ORDERS.high(), ORDERS.low());
@@ -165,14 +164,32 @@ class OffsetApisTest {
      * A client that is not a member commits leader epoch 7 of the deleted topic. The successor's epochs start above it.
      */
     @Test
-    @ExpectedToFail(value = "old-position-committed-to-recreated-topic", withExceptions = AssertionError.class)
     void positionInADeletedTopicIsNotCommittedToItsSuccessor() {
         cluster.raiseLeaderEpochTo(8);
         cluster.recreateTopic("orders");
+        cluster.createLeaderReplica("orders", 0, 10);
 
         commitOffsets(9, "", 0);
 
-        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(-1);
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(10);
+    }
+
+    /**
+     * Version 5 has no leader epoch, so a position in the deleted topic and a seek in its successor are the same
+     * request.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void positionWithoutALeaderEpochIsStored(boolean wasCommittedToThePredecessor) {
+        if (wasCommittedToThePredecessor) {
+            commitOffsets(5, "", 0);
+        }
+        cluster.raiseLeaderEpochTo(8);
+        cluster.recreateTopic("orders");
+
+        commitOffsets(5, "", 0);
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(42);
     }
 
     /** The client has timed out, closed its connection and committed again before the broker reads the first commit. */
