@@ -3,13 +3,14 @@ package io.runflat.controller;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;
 import java.util.Set;
 import java.util.function.Function;
 
-/** Reports protocol version 3 for the outbound connections to {@code oldEndpoints}. */
+/** Reports cluster version 3 for the outbound connections to {@code oldEndpoints}. */
 record OldVersionTransport(Transport delegate, Set<Endpoint> oldEndpoints) implements Transport {
     @Override
     public Connection connect(Endpoint endpoint, String serviceName, EventLoop loop, ConnectionListener listener) {
@@ -40,7 +41,12 @@ record OldVersionTransport(Transport delegate, Set<Endpoint> oldEndpoints) imple
 
         @Override
         public int getProtocolVersion() {
-            return 3;
+            return delegate.getProtocolVersion();
+        }
+
+        @Override
+        public int getAcceptorClusterVersion() {
+            return ClusterVersion.CONFIRMED_DECISIONS;
         }
 
         @Override

@@ -69,7 +69,7 @@ final class TestCluster {
     final ControllerClient client;
     private int leaderId;
 
-    /** The controllers negotiate protocol version 1 with these endpoints. */
+    /** These endpoints tell the controllers that they support only cluster version 3. */
     final Set<Endpoint> oldEndpoints = new HashSet<>();
 
     private final SubstituteConfig substituteConfig;

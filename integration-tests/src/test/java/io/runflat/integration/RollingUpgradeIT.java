@@ -46,6 +46,8 @@ import org.junit.jupiter.api.io.TempDir;
 class RollingUpgradeIT {
     static final String PREVIOUS_LAUNCHER_PROPERTY = "runflat.previous.launcher";
 
+    private static final int PREVIOUS_CLUSTER_VERSION = ClusterVersion.LATEST - 1;
+
     private interface Procedure {
         void run() throws IOException;
     }
@@ -53,7 +55,8 @@ class RollingUpgradeIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
-    private final RunflatLauncher previous = new RunflatLauncher(Path.of(System.getProperty(getLauncherProperty())));
+    private final RunflatLauncher previous =
+            new RunflatLauncher(Path.of(System.getProperty(PREVIOUS_LAUNCHER_PROPERTY)));
     private final RunflatLauncher current = RunflatLauncher.findLauncher();
     private final List<Path> historyFiles = new ArrayList<>();
     private ClusterOptions options;
@@ -61,19 +64,10 @@ class RollingUpgradeIT {
     private OperatorCommands commands;
     private int stepCount;
 
-    String getLauncherProperty() {
-        return PREVIOUS_LAUNCHER_PROPERTY;
-    }
-
-    int getPreviousClusterVersion() {
-        return ClusterVersion.LATEST - 1;
-    }
-
     @BeforeEach
     void startPreviousRelease() {
         options = TestCluster.createOptions(directory, 4, 3)
                 .setProperty(Node::isBroker, "offsets.topic.num.partitions", "6")
-                // Release 0.1.0 ignores this default, and rejects a creation request that carries it.
                 .setProperty(Node::isBroker, "log.cleaner.delete.retention.ms", "86400000")
                 .setLauncher(previous);
         cluster = LocalCluster.startCluster(options);
@@ -90,7 +84,7 @@ class RollingUpgradeIT {
         runUnderLoad(() -> {
             restartNodes(cluster.getControllerIds(), current);
             restartNodes(List.of(1, 2, 3), current);
-            assertClusterVersion(getPreviousClusterVersion());
+            assertClusterVersion(PREVIOUS_CLUSTER_VERSION);
             restartNodes(List.of(4), current);
             assertClusterVersion(ClusterVersion.LATEST);
             replaceDisk(1, current);
@@ -126,11 +120,34 @@ class RollingUpgradeIT {
             replaceDisk(1, previous);
             restartNodes(controllerIds.subList(0, 1), previous);
             restartNodes(List.of(1, 3, 4), current);
-            assertClusterVersion(getPreviousClusterVersion());
+            assertClusterVersion(PREVIOUS_CLUSTER_VERSION);
             restartNodes(List.of(controllerIds.getFirst(), controllerIds.getLast()), current);
             assertClusterVersion(ClusterVersion.LATEST);
         });
         restartClusterAndReadBack();
+    }
+
+    /** Whatever the upgraded nodes send or store, the controllers of the previous release must accept. */
+    @Test
+    void topicChangesSucceedBeforeAndAfterARollbackOfTheControllers() throws IOException {
+        List<Integer> upgradedIds = cluster.getControllerIds().subList(0, 2);
+        int oldId = cluster.getControllerIds().getLast();
+        restartNodes(cluster.getBrokerIds(), current);
+        restartNodes(upgradedIds, current);
+
+        // An upgraded controller decides, and the old one keeps the cluster version.
+        cluster.stopNode(oldId);
+        createAndChangeTopic();
+        changeTopic("step-0", "compression.type", "zstd");
+        options.setLauncher(previous);
+        cluster.startNode(oldId);
+        commands.waitUntilHealthy();
+
+        restartNodes(upgradedIds, previous);
+
+        changeTopic("step-0", "retention.ms", "86400000");
+        assertClusterVersion(PREVIOUS_CLUSTER_VERSION);
+        TestCluster.assertNoNodeHasCrashed(cluster);
     }
 
     @Test
@@ -148,7 +165,7 @@ class RollingUpgradeIT {
 
         createAndChangeTopic();
         TestCluster.assertNoNodeHasCrashed(cluster);
-        assertClusterVersion(getPreviousClusterVersion());
+        assertClusterVersion(PREVIOUS_CLUSTER_VERSION);
         restartNodes(List.of(oldId), current);
         assertClusterVersion(ClusterVersion.LATEST);
     }
@@ -209,16 +226,26 @@ class RollingUpgradeIT {
 
     private void createAndChangeTopic() {
         String name = "step-" + stepCount++;
-        var change = new AlterConfigOp(new ConfigEntry("retention.ms", "604800000"), AlterConfigOp.OpType.SET);
         try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
             assertThat(admin.createTopics(List.of(new NewTopic(name, 1, (short) 3)))
                             .all())
                     .succeedsWithin(JavaClients.TIMEOUT);
-            assertThat(admin.incrementalAlterConfigs(
-                                    Map.of(new ConfigResource(ConfigResource.Type.TOPIC, name), List.of(change)))
-                            .all())
-                    .succeedsWithin(JavaClients.TIMEOUT);
+            changeTopic(admin, name, "retention.ms", "604800000");
         }
+    }
+
+    private void changeTopic(String topicName, String settingName, String value) {
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
+            changeTopic(admin, topicName, settingName, value);
+        }
+    }
+
+    private static void changeTopic(Admin admin, String topicName, String settingName, String value) {
+        var change = new AlterConfigOp(new ConfigEntry(settingName, value), AlterConfigOp.OpType.SET);
+        assertThat(admin.incrementalAlterConfigs(
+                                Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topicName), List.of(change)))
+                        .all())
+                .succeedsWithin(JavaClients.TIMEOUT);
     }
 
     private void replaceDisk(int brokerId, RunflatLauncher launcher) throws IOException {

@@ -18,6 +18,9 @@ public interface Connection {
     /** The version that both ends must use for their messages. Valid once the connection is established. */
     int getProtocolVersion();
 
+    /** The highest cluster version that the accepting node supports. Valid once the connection is established. */
+    int getAcceptorClusterVersion();
+
     /** Idempotent. The local listener gets no further callback. */
     void close();
 }

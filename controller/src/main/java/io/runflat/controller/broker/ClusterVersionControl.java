@@ -27,9 +27,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Raises the cluster version once every controller and registered broker supports the latest one.
  *
- * <p>A round connects to one node after the other and reads the negotiated protocol version. It ends at the first node
- * that is older or unreachable. Registrations cannot carry this information, because a controller of version 1 drops
- * the components that it does not know.
+ * <p>A round connects to one node after the other and reads its highest cluster version from the handshake. It ends at
+ * the first node that is older or unreachable. A stored registration would not show that a node was rolled back.
  */
 public final class ClusterVersionControl {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterVersionControl.class);
@@ -65,6 +64,19 @@ public final class ClusterVersionControl {
         this.state = writer.getState();
         this.transport = transport;
         this.loop = loop;
+    }
+
+    /**
+     * Writes the records of a version change, unless the cluster has {@code version} or a higher one. They repeat the
+     * credentials, because snapshots of earlier releases omit a part of that state.
+     */
+    public static void raiseVersion(MetadataWriter writer, int version) {
+        MetadataState state = writer.getState();
+        if (state.getClusterVersion() < version) {
+            LOG.info("Raising the cluster version from {} to {}", state.getClusterVersion(), version);
+            writer.writeRecord(new MetadataRecord.ClusterVersionChange(version));
+            state.getSecurity().createUpgradeRecords().forEach(writer::writeRecord);
+        }
     }
 
     public void advanceTime(long elapsedMs) {
@@ -106,9 +118,7 @@ public final class ClusterVersionControl {
             probe = transport.connect(node.endpoint(), node.serviceName(), loop, new ProbeListener());
         } else if (probedIncarnations.equals(listIncarnations())) {
             CodeProbes.recordHit("controller.cluster_version_raised");
-            LOG.info("Raising the cluster version from {} to {}", state.getClusterVersion(), ClusterVersion.LATEST);
-            writer.writeRecord(new MetadataRecord.ClusterVersionChange(ClusterVersion.LATEST));
-            state.getSecurity().createUpgradeRecords().forEach(writer::writeRecord);
+            raiseVersion(writer, ClusterVersion.LATEST);
         }
     }
 
@@ -136,7 +146,7 @@ public final class ClusterVersionControl {
     private final class ProbeListener implements ConnectionListener {
         @Override
         public void onConnected() {
-            if (probe != null && probe.getProtocolVersion() >= ClusterVersion.LATEST) {
+            if (probe != null && probe.getAcceptorClusterVersion() >= ClusterVersion.LATEST) {
                 // A broker answers any message.
                 ControllerServices.sendMessage(probe, Heartbeat.CODEC, new Heartbeat(0, 0, null, 0));
             } else {

@@ -41,7 +41,7 @@ final class PeerClient {
     private final EventLoop loop;
     private final Supplier<@Nullable LogSummary> summarySupplier;
     private final Map<Route, PeerConnection> connections = new HashMap<>();
-    private final Map<Integer, Integer> protocolVersionsByPeerId = new ConcurrentHashMap<>();
+    private final Map<Integer, Integer> clusterVersionsByPeerId = new ConcurrentHashMap<>();
     private long nextCallId;
     private boolean closed;
 
@@ -92,7 +92,7 @@ final class PeerClient {
     /** A peer that has never answered counts as one of the previous release. */
     int getSupportedClusterVersion() {
         return config.getPeerIds().stream()
-                .mapToInt(peerId -> protocolVersionsByPeerId.getOrDefault(peerId, ClusterVersion.CONFIRMED_DECISIONS))
+                .mapToInt(peerId -> clusterVersionsByPeerId.getOrDefault(peerId, ClusterVersion.CONFIRMED_DECISIONS))
                 .reduce(ClusterVersion.LATEST, Math::min);
     }
 
@@ -125,7 +125,7 @@ final class PeerClient {
 
         @Override
         public void onMessage(ByteBuf message) {
-            protocolVersionsByPeerId.put(route.peerId(), connection.getProtocolVersion());
+            clusterVersionsByPeerId.put(route.peerId(), connection.getAcceptorClusterVersion());
             Response response = PeerProtocol.RESPONSE_CODEC.decode(message);
             PendingCall call = pendingCalls.remove(response.callId());
             if (call == null) {

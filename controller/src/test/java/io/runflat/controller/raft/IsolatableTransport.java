@@ -3,6 +3,7 @@ package io.runflat.controller.raft;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
+import io.runflat.common.Release;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.ProtocolVersions;
@@ -66,6 +67,11 @@ final class IsolatableTransport implements Transport {
             @Override
             public int getProtocolVersion() {
                 return ProtocolVersions.SUPPORTED.highest();
+            }
+
+            @Override
+            public int getAcceptorClusterVersion() {
+                return Release.MAX_CLUSTER_VERSION;
             }
 
             @Override

@@ -1,9 +1,9 @@
 package io.runflat.replication.protocol;
 
-import static io.runflat.common.Checks.checkFormat;
-
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.PartitionId;
+import io.runflat.common.WireTag;
+import io.runflat.common.codec.EnumTags;
 import io.runflat.storage.WorkClass;
 
 /**
@@ -15,14 +15,19 @@ import io.runflat.storage.WorkClass;
 public record RangeRequest(PartitionId partitionId, long offset, long endOffset, long anchorOffset, Purpose purpose) {
     public enum Purpose {
         /** Repair or backfill. */
+        @WireTag(0)
         BACKGROUND,
         /** Backfill under an operator's rates, at both ends. */
+        @WireTag(1)
         THROTTLED,
         /** A consumer waits for the data. */
+        @WireTag(2)
         READER,
         /** Compaction maps the keys, so the response has no compressed blocks. */
+        @WireTag(3)
         COMPACTION,
         /** A consumer waits for the data, which the requester passes on without storing it. */
+        @WireTag(4)
         PROXIED_READ;
 
         public boolean allowsCompressedBlocks() {
@@ -37,6 +42,8 @@ public record RangeRequest(PartitionId partitionId, long offset, long endOffset,
     public static final int MAX_SIZE = Fields.PARTITION_ID_SIZE + 3 * Long.BYTES + Byte.BYTES;
     public static final long NO_ANCHOR = -1;
 
+    private static final EnumTags<Purpose> PURPOSE_TAGS = new EnumTags<>(Purpose.class);
+
     public static String getServiceName(int shardIndex) {
         return "repair/" + shardIndex;
     }
@@ -50,14 +57,12 @@ public record RangeRequest(PartitionId partitionId, long offset, long endOffset,
 
     private static Purpose readPurpose(ByteBuf message) {
         Fields.requireBytes(message, Byte.BYTES);
-        int ordinal = message.readUnsignedByte();
-        checkFormat(ordinal < Purpose.values().length, "Repair request has an unknown purpose: ordinal=%s", ordinal);
-        return Purpose.values()[ordinal];
+        return PURPOSE_TAGS.getConstant(message.readUnsignedByte());
     }
 
     public void writeTo(ByteBuf message) {
         Fields.writePartitionId(message, partitionId);
         message.writeLong(offset);
-        message.writeLong(endOffset).writeLong(anchorOffset).writeByte(purpose.ordinal());
+        message.writeLong(endOffset).writeLong(anchorOffset).writeByte(PURPOSE_TAGS.getTag(purpose));
     }
 }

@@ -6,6 +6,7 @@ import io.runflat.common.Checks;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.MalformedDataException;
+import io.runflat.common.Release;
 import io.runflat.testkit.SimulatedEventLoop;
 import io.runflat.testkit.SimulationScheduler;
 import io.runflat.transport.Connection;
@@ -84,6 +85,11 @@ final class SimulatedConnection implements Connection {
     @Override
     public int getProtocolVersion() {
         return ProtocolVersions.SUPPORTED.highest();
+    }
+
+    @Override
+    public int getAcceptorClusterVersion() {
+        return Release.MAX_CLUSTER_VERSION;
     }
 
     @Override

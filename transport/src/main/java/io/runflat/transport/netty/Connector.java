@@ -99,6 +99,8 @@ final class Connector extends SimpleChannelInboundHandler<ByteBuf> {
             failAttempt("it chose internal protocol version " + version + ", expected " + versions, CloseCause.FAILED);
             return;
         }
+        connection.setAcceptorClusterVersion(
+                reply.isReadable() ? reply.readUnsignedShort() : Handshake.IMPLIED_CLUSTER_VERSION);
         timeout.cancel();
         decoder.setMaxPayloadSize(Connection.MAX_MESSAGE_SIZE);
         context.pipeline().remove(this);

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The first bytes of an internal connection: magic (int32), body size (uint16), then a body of the lowest and highest
  * protocol version (uint16 each), cluster ID and service name (each a uint16 size and UTF-8). The response is a frame
- * with the chosen version (uint16), or 0 and the reason for the rejection. A later release may append to the body and
- * to an acceptance.
+ * with the chosen version and the acceptor's highest cluster version (uint16 each), or 0 and the reason for the
+ * rejection. A later release may append to the body and to an acceptance.
  *
  * <p>The initiator sends nothing more until it has that response, so no message is in flight while the accepted channel
  * moves to its service's loop.
@@ -21,6 +21,9 @@ record Handshake(ProtocolVersions versions, String clusterId, String serviceName
     static final int MAGIC = 0xD2464C54;
 
     static final int REFUSED = 0;
+    /** The highest cluster version of release 0.3.0, whose acceptance has none. */
+    static final int IMPLIED_CLUSTER_VERSION = 3;
+
     static final int MAX_SIZE = 4096;
     static final long TIMEOUT_MS = 5_000;
     private static final int PREFIX_SIZE = Integer.BYTES + Short.BYTES;
@@ -60,9 +63,10 @@ record Handshake(ProtocolVersions versions, String clusterId, String serviceName
         return output.setShort(Integer.BYTES, output.writerIndex() - PREFIX_SIZE);
     }
 
-    static ByteBuf encodeAcceptance(ByteBufAllocator allocator, int version) {
-        return Frames.prependHeader(
-                Frames.allocateMessage(allocator, Short.BYTES).writeShort(version));
+    static ByteBuf encodeAcceptance(ByteBufAllocator allocator, int protocolVersion, int clusterVersion) {
+        return Frames.prependHeader(Frames.allocateMessage(allocator, 2 * Short.BYTES)
+                .writeShort(protocolVersion)
+                .writeShort(clusterVersion));
     }
 
     static ByteBuf encodeRejection(ByteBufAllocator allocator, String rejectionReason) {

@@ -41,6 +41,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
 
     private Runnable closeAction = () -> {};
     private int protocolVersion;
+    private int acceptorClusterVersion;
     private boolean closed;
 
     NettyConnection(NettyEventLoop loop, ByteBufAllocator allocator) {
@@ -118,6 +119,16 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     public int getProtocolVersion() {
         Checks.checkState(channel != null, "The protocol version is unknown before the handshake");
         return protocolVersion;
+    }
+
+    @Override
+    public int getAcceptorClusterVersion() {
+        Checks.checkState(channel != null, "The cluster version is unknown before the handshake");
+        return acceptorClusterVersion;
+    }
+
+    void setAcceptorClusterVersion(int clusterVersion) {
+        acceptorClusterVersion = clusterVersion;
     }
 
     @Override

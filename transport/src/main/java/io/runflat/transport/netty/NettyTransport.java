@@ -8,6 +8,7 @@ import io.netty.util.NetUtil;
 import io.runflat.common.Checks;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
+import io.runflat.common.Release;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.ProtocolVersions;
@@ -160,7 +161,9 @@ public final class NettyTransport implements Transport {
         if (channel.isActive()) {
             NettyConnection connection = new NettyConnection(service.loop(), allocator);
             channel.pipeline().addLast(new FrameDecoder(Connection.MAX_MESSAGE_SIZE));
-            channel.write(Handshake.encodeAcceptance(allocator, version), channel.voidPromise());
+            channel.write(
+                    Handshake.encodeAcceptance(allocator, version, Release.MAX_CLUSTER_VERSION), channel.voidPromise());
+            connection.setAcceptorClusterVersion(Release.MAX_CLUSTER_VERSION);
             connection.attachChannel(channel, version);
             connection.setListener(service.acceptor().apply(connection));
             channel.config().setAutoRead(true);

@@ -11,6 +11,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.runflat.common.Endpoint;
 import io.runflat.common.MalformedDataException;
+import io.runflat.common.Release;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.ConnectionListener.CloseCause;
@@ -178,6 +179,9 @@ class NettyTransportTest {
         assertThat(CompletableFuture.supplyAsync(connection::getProtocolVersion, clientLoop)
                         .get())
                 .isEqualTo(expectedVersion);
+        assertThat(CompletableFuture.supplyAsync(connection::getAcceptorClusterVersion, clientLoop)
+                        .get())
+                .isEqualTo(Release.MAX_CLUSTER_VERSION);
     }
 
     @ParameterizedTest
@@ -255,11 +259,12 @@ class NettyTransportTest {
             ByteBuf handshake = new Handshake(new ProtocolVersions(3, 3), "cluster", "record").encode(allocator);
             socket.getOutputStream().write(ByteBufUtil.getBytes(handshake));
             handshake.release();
+            ByteBuf acceptance = Unpooled.copyShort(3, Release.MAX_CLUSTER_VERSION);
             ByteBuf expectedReply = Unpooled.buffer()
-                    .writeInt(Short.BYTES)
-                    .writeInt(Frames.computeChecksum(Unpooled.copyShort(3), 0, Short.BYTES))
-                    .writeShort(3);
-            assertThat(socket.getInputStream().readNBytes(Frames.HEADER_SIZE + Short.BYTES))
+                    .writeInt(acceptance.readableBytes())
+                    .writeInt(Frames.computeChecksum(acceptance, 0, acceptance.readableBytes()))
+                    .writeBytes(acceptance);
+            assertThat(socket.getInputStream().readNBytes(expectedReply.readableBytes()))
                     .isEqualTo(ByteBufUtil.getBytes(expectedReply));
             socket.getOutputStream().write(new byte[] {0, 0, 0, 1, 0, 0, 0, 0, 42});
             assertThat(serverEvents.closeCause.get()).isEqualTo(CloseCause.FAILED);
