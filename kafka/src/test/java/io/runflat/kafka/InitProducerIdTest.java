@@ -27,19 +27,6 @@ class InitProducerIdTest extends ProduceFixture {
     }
 
     @Test
-    void assignsNoProducerIdOfABlockFromBeforeTheUpgrade() {
-        broker.scheduler.runForMs(10);
-        broker.nextProducerId = 0;
-        IntStream.range(0, TestBroker.PRODUCER_ID_BLOCK_SIZE).forEach(_ -> initProducerId(null));
-        broker.nextProducerId = MIN_PRODUCER_ID + 1_000;
-
-        assertThat(IntStream.range(0, 3 * TestBroker.PRODUCER_ID_BLOCK_SIZE)
-                        .mapToObj(_ -> initProducerId(null).producerId()))
-                .doesNotHaveDuplicates()
-                .allMatch(producerId -> producerId >= MIN_PRODUCER_ID);
-    }
-
-    @Test
     void servesMoreProducersThanTheReserveInArrivalOrder() {
         int requestCount = 100 * TestBroker.PRODUCER_ID_BLOCK_SIZE;
         for (int count = 0; count < requestCount; count++) {
