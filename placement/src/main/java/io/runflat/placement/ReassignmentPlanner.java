@@ -25,6 +25,7 @@ import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,6 +127,31 @@ public final class ReassignmentPlanner {
             Collections.shuffle(brokerPartitions, random);
             getNode(brokerId).partitions.addAll(brokerPartitions);
         });
+    }
+
+    /** Returns how many of {@code replicas} are in the rack of another one that precedes them. */
+    public static int countSharedRacks(ClusterImage image, List<Integer> replicas) {
+        List<String> racks = listRacks(image, replicas.stream()).toList();
+        return racks.size() - Set.copyOf(racks).size();
+    }
+
+    /** Returns whether two final replicas share a rack, although a broker that is not cordoned is in an unused one. */
+    public static boolean hasAvoidableRackConflict(ClusterImage image, PartitionInfo partition) {
+        List<Integer> replicas = getFinalReplicas(partition);
+        return countSharedRacks(image, replicas) > 0
+                && !listRacks(image, replicas.stream())
+                        .toList()
+                        .containsAll(listRacks(
+                                        image,
+                                        image.brokers().keySet().stream()
+                                                .filter(id -> !image.overrides().isCordoned(id)))
+                                .toList());
+    }
+
+    private static Stream<String> listRacks(ClusterImage image, Stream<Integer> brokerIds) {
+        return brokerIds
+                .flatMap(id -> Stream.ofNullable(image.brokers().get(id)))
+                .flatMap(broker -> Stream.ofNullable(broker.rack()));
     }
 
     /**

@@ -5,6 +5,7 @@ import io.runflat.local.CommandException;
 import io.runflat.local.Units;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
+import io.runflat.metadata.ClusterImage;
 import io.runflat.placement.ReassignmentPlanner;
 import io.runflat.placement.ReassignmentPlanner.Move;
 import java.io.IOException;
@@ -69,10 +70,14 @@ abstract class MoveCommand extends OperatorCommand {
         }
     }
 
-    /** {@code replicaCountChanges} is by broker ID. {@code complete} is false in a dry run that has work left. */
+    /**
+     * {@code replicaCountChanges} is by broker ID. {@code complete} is false in a dry run that has work left.
+     * {@code rackConflictCount} is that of {@link #countRackConflicts}.
+     */
     record Result(
             boolean dryRun,
             boolean complete,
+            long rackConflictCount,
             long copiedReplicaCount,
             SortedMap<Integer, Integer> replicaCountChanges,
             List<PlannedMove> moves) {}
@@ -85,6 +90,11 @@ abstract class MoveCommand extends OperatorCommand {
 
     /** Returns whether the command is incomplete while {@code partition} stays as it is. */
     abstract boolean isUnfinished(NamedPartition partition);
+
+    /** Returns the number of partitions whose replicas this command should have spread over more racks. */
+    long countRackConflicts(ClusterImage image) {
+        return 0;
+    }
 
     @Override
     final int runCommand() throws IOException, InterruptedException {
@@ -112,9 +122,11 @@ abstract class MoveCommand extends OperatorCommand {
                 isComplete = executeMoves(cluster, executor);
                 moves = executor.listEffectiveMoves(cluster.readState().image());
             }
-            isComplete &= NamedPartition.listPartitions(cluster.readState().image()).stream()
-                    .noneMatch(this::isUnfinished);
-            Result result = createResult(moves, isComplete);
+            ClusterImage image = cluster.readState().image();
+            long rackConflictCount = countRackConflicts(image);
+            isComplete &= rackConflictCount == 0
+                    && NamedPartition.listPartitions(image).stream().noneMatch(this::isUnfinished);
+            Result result = createResult(moves, isComplete, rackConflictCount);
             printResult(result, output -> printText(result, output));
             return isComplete || isDryRun ? ExitCode.OK : INCOMPLETE_EXIT_CODE;
         }
@@ -142,7 +154,7 @@ abstract class MoveCommand extends OperatorCommand {
         return isComplete;
     }
 
-    private Result createResult(List<Move> moves, boolean isComplete) {
+    private Result createResult(List<Move> moves, boolean isComplete, long rackConflictCount) {
         SortedMap<Integer, Integer> changes = new TreeMap<>();
         for (Move move : moves) {
             move.replicas().forEach(brokerId -> changes.merge(brokerId, -1, Integer::sum));
@@ -152,6 +164,7 @@ abstract class MoveCommand extends OperatorCommand {
         return new Result(
                 isDryRun,
                 isComplete,
+                rackConflictCount,
                 moves.stream().mapToLong(move -> move.getAddedReplicas().size()).sum(),
                 changes,
                 moves.stream()
@@ -171,6 +184,11 @@ abstract class MoveCommand extends OperatorCommand {
             printItems(output, result.moves());
             output.println("This was a dry run; nothing changed.");
         } else {
+            if (result.rackConflictCount() > 0) {
+                output.printf(
+                        "%d partitions still have two replicas in one rack. Their repair needs a running broker with free space in each rack.%n",
+                        result.rackConflictCount());
+            }
             output.println(
                     result.complete()
                             ? "Complete."

@@ -98,13 +98,15 @@ final class PausedCopies {
 
     /**
      * Returns whether {@code move} assigns a redirected copy again, or another one to its broker while that is full,
-     * although every replica that it removes could stay.
+     * although every replica that it removes could stay. One that shares a rack cannot.
      */
     boolean reversesRedirection(ClusterImage image, Move move) {
         PartitionInfo partition = Objects.requireNonNull(image.findPartition(move.partitionId()));
         return move.getAddedReplicas().stream()
                         .anyMatch(id -> redirectedCopies.contains(new Copy(move.partitionId(), id))
                                 || isFullAfterRedirection(image, partition, id))
+                && ReassignmentPlanner.countSharedRacks(image, move.targetReplicas())
+                        >= ReassignmentPlanner.countSharedRacks(image, move.replicas())
                 && move.replicas().stream()
                         .filter(id -> !move.targetReplicas().contains(id))
                         .noneMatch(id -> image.overrides().isCordoned(id)

@@ -1,6 +1,7 @@
 package io.runflat.cli.operator;
 
 import io.runflat.cli.operator.ClusterConnection.ClusterState;
+import io.runflat.metadata.ClusterImage;
 import io.runflat.placement.ReassignmentPlanner;
 import io.runflat.placement.ReassignmentPlanner.Move;
 import java.util.List;
@@ -19,6 +20,13 @@ final class RebalanceCommand extends MoveCommand {
 
     @Override
     void prepareCluster(ClusterConnection cluster) {}
+
+    @Override
+    long countRackConflicts(ClusterImage image) {
+        return NamedPartition.listPartitions(image).stream()
+                .filter(partition -> ReassignmentPlanner.hasAvoidableRackConflict(image, partition.info()))
+                .count();
+    }
 
     @Override
     boolean isUnfinished(NamedPartition partition) {

@@ -67,7 +67,8 @@ class PausedCopiesTest {
 
         void tryCompletion() {
             if (!targetReplicas.isEmpty() && targetReplicas.stream().noneMatch(this::isIncomplete)) {
-                copiedMibByBroker.keySet().retainAll(targetReplicas);
+                copiedMibByBroker.clear();
+                targetReplicas.forEach(id -> copiedMibByBroker.put(id, sizeMib));
                 originalReplicas = targetReplicas;
                 targetReplicas = List.of();
             }
@@ -109,6 +110,7 @@ class PausedCopiesTest {
     private Duration timeout = Duration.ofSeconds(30);
     private List<BrokerStatus.Directory> emptyDirectories = List.of();
     private int mibPerPoll = Integer.MAX_VALUE;
+    private int maxMovesPerBroker = 4;
     private int reassignmentCount;
     private long version;
 
@@ -239,6 +241,34 @@ class PausedCopiesTest {
         assertThat(listAssignments()).containsOnly(List.of(1));
     }
 
+    /** The only broker of rack c is full from the first redirection until the command has planned again. */
+    @Test
+    void rebalanceKeepsItsRackRepairsAfterARedirection() throws InterruptedException {
+        addBroker(1, "a", 10_000);
+        addBroker(2, "a", 10_000);
+        addBroker(3, "b", 10_000);
+        addBroker(4, "c", 0);
+        addPartitions(1, 80, List.of(1));
+        partitions.getFirst().targetReplicas = List.of(4);
+        partitions.getFirst().copiedMibByBroker.put(4, 0);
+        addPartitions(10, 80, List.of(1, 2, 3));
+        // With these, the balance keeps the running move, which delays the rack repairs.
+        addPartitions(6, 0, List.of(1));
+        addPartitions(6, 0, List.of(2));
+        maxMovesPerBroker = 1;
+        progressListener = line -> {
+            if (line.startsWith("Redirecting")) {
+                registerBroker(4, "c", DirectoryHealth.FULL);
+            } else if (line.contains("moves wait for destination broker 4")) {
+                addBroker(4, "c", 10_000);
+            }
+        };
+
+        executePlan(state -> ReassignmentPlanner.planRebalance(state.image(), WIDTH, brokers.keySet()));
+
+        assertThat(listAssignments().subList(1, 11)).allMatch(replicas -> replicas.containsAll(List.of(3, 4)));
+    }
+
     @Test
     void drainRedirectsAPausedPermanentSubstitute() throws InterruptedException {
         addBroker(1, null, 1_000);
@@ -328,7 +358,7 @@ class PausedCopiesTest {
                 new PausedCopies(this::readStatuses),
                 planner.apply(readState()),
                 planner,
-                4,
+                maxMovesPerBroker,
                 isUnfinished,
                 progressListener);
         assertThat(executor.executeMoves(timeout.toNanos())).isTrue();
