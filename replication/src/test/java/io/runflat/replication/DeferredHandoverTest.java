@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.RecordBatches;
 import io.runflat.control.protocol.AlterPartitionsRequest.Action;
-import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.ReadStatus;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,44 +46,53 @@ class DeferredHandoverTest {
     }
 
     @Test
-    void idleConnectionDoesNotKeepTheLeaderWhileAnIdempotentBatchWaitsForMemory() {
+    void idleConnectionKeepsTheLeaderWhileIdempotentBatchesUseTheMemoryReserve() {
         for (int sequence = 0; hasMemoryCapacity(); sequence++) {
             cluster.waitForResult(leader.append(sequence, PRODUCER_ID, 0, sequence, IDEMPOTENT_CONNECTION_ID));
         }
+        TestBroker.AppendResult result = leader.append(0, PRODUCER_ID + 1, 0, 0, IDEMPOTENT_CONNECTION_ID);
+        cluster.scheduler.runForMs(100);
+        assertThat(result.error).isEqualTo(PartitionError.NONE);
+
+        assertNoHandoverFor(14_000);
+    }
+
+    @Test
+    void idleConnectionKeepsTheLeaderWhileOtherClientsWaitForTheDisk() {
+        startStalledRead();
+        leader.getPartition().findBatchByTimestamp(0, 0, _ -> {});
+        leader.append(0, RETRYING_PRODUCER_ID, 0, 0, IDEMPOTENT_CONNECTION_ID);
+
+        assertNoHandoverFor(60_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void committingProducerKeepsTheLeaderWhileAColdReadWaits(boolean reversesRetries) {
+        leader.clientsReverseRetries = reversesRetries;
+        startStalledRead();
+        sendBatches(200, 20_000);
+
         assertThat(hasProposedHandover()).isFalse();
-        leader.append(0, PRODUCER_ID + 1, 0, 0, IDEMPOTENT_CONNECTION_ID);
+    }
+
+    @Test
+    void leaderHandsOverOnceTheProducerHasClosed() {
+        startStalledRead();
+        leader.getClient(CONNECTION_ID).markClosed();
 
         assertHandoverWithin(100);
     }
 
     @Test
-    void idleConnectionDoesNotKeepTheLeaderWhileAColdReadWaits() {
-        startStalledRead();
-
-        assertHandoverWithin(400);
-    }
-
-    @Test
-    void idleConnectionDoesNotKeepTheLeaderWhileATimestampLookupWaits() {
+    @ExpectedToFail(value = "leader-stays-on-slow-disk", withExceptions = AssertionError.class)
+    void timestampLookupDoesNotWaitForTheDiskOfALeaderThatStays() {
         leader.setReadsStalled(true);
-        leader.getPartition().findBatchByTimestamp(0, 0, _ -> {});
+        List<Object> results = new ArrayList<>();
+        leader.getPartition().findBatchByTimestamp(0, 0, results::add);
+        cluster.scheduler.runForMs(400);
 
-        assertHandoverWithin(400);
-    }
-
-    @Test
-    void idleConnectionDoesNotKeepTheLeaderWhileARetryWaitsForItsOriginal() {
-        leader.setReadsStalled(true);
-        leader.append(0, RETRYING_PRODUCER_ID, 0, 0, IDEMPOTENT_CONNECTION_ID);
-
-        assertHandoverWithin(400);
-    }
-
-    @Test
-    void idleConnectionDoesNotKeepTheLeaderWhileADeletionWaits() {
-        leader.getPartition().advanceLogStartOffset(10, 30_000, _ -> {});
-
-        assertHandoverWithin(400);
+        assertThat(results).hasSize(1);
     }
 
     @Test
@@ -95,66 +102,6 @@ class DeferredHandoverTest {
 
         assertThat(leader.getPartition().getCommittedLogStartOffset()).isEqualTo(10);
         assertThat(hasProposedHandover()).isFalse();
-    }
-
-    @Test
-    void expiryMovesTheLeaderOnlyOnceAReaderWaitsForIt() {
-        leader.renewsLease = true;
-        cluster.topicConfig = TopicConfig.create(Map.of("retention.ms", "1"), Map.of());
-        cluster.publishImage();
-        cluster.waitUntil(() -> leader.getPartition().getLogStartOffset() > 0);
-        cluster.scheduler.runForMs(2_000);
-        assertThat(hasProposedHandover()).isFalse();
-
-        leader.getPartition().recordLogStartWait();
-
-        assertHandoverWithin(400);
-    }
-
-    @Test
-    void completedColdReadDoesNotMoveTheLeader() {
-        startStalledRead();
-        leader.setReadsStalled(false);
-        cluster.scheduler.runForMs(2_000);
-
-        assertThat(hasProposedHandover()).isFalse();
-    }
-
-    @Test
-    void producerWithOneBatchAtATimeDoesNotKeepTheLeader() {
-        sendBatches(200, 1_000);
-        startStalledRead();
-        sendBatches(200, 400);
-
-        assertThat(hasProposedHandover()).isTrue();
-    }
-
-    @Test
-    void producerWhoseBatchesAreForwardedDoesNotKeepTheLeader() {
-        leader.clientsReverseRetries = true;
-        startStalledRead();
-        sendBatches(20, 400);
-
-        assertThat(hasProposedHandover()).isTrue();
-    }
-
-    @Test
-    void pipeliningProducerKeepsTheLeaderUntilItPauses() {
-        startStalledRead();
-        sendBatches(50, 3_000);
-        assertThat(hasProposedHandover()).isFalse();
-
-        assertHandoverWithin(1_100);
-    }
-
-    @Test
-    void commitsOfAPipeliningProducerDoNotExtendTheWaitOfAColdRead() {
-        startStalledRead();
-        sendBatches(90, 14_000);
-        assertThat(hasProposedHandover()).isFalse();
-
-        sendBatches(90, 1_500);
-        assertThat(hasProposedHandover()).isTrue();
     }
 
     @Test
@@ -246,7 +193,7 @@ class DeferredHandoverTest {
     }
 
     @Test
-    @ExpectedToFail(value = "pipelining-producer-keeps-leader-on-slow-disk", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "leader-stays-on-slow-disk", withExceptions = AssertionError.class)
     void pipeliningProducerDoesNotDelayIdempotentBatchesBeyondTheMemoryReserve() {
         fillMemory();
         sendBatches(5, 10);
@@ -323,6 +270,11 @@ class DeferredHandoverTest {
     private void assertHandoverWithin(long timeoutMs) {
         cluster.scheduler.runForMs(timeoutMs);
         assertThat(hasProposedHandover()).isTrue();
+    }
+
+    private void assertNoHandoverFor(long durationMs) {
+        cluster.scheduler.runForMs(durationMs);
+        assertThat(hasProposedHandover()).isFalse();
     }
 
     private boolean hasProposedHandover() {

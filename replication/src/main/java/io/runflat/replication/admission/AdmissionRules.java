@@ -207,7 +207,7 @@ public final class AdmissionRules {
                 && !batch.identity.isIdempotent()
                 && (health == DirectoryHealth.HEALTHY || health == DirectoryHealth.DEGRADED);
         if (canWait(batch, mustKeepOrder ? LONG_WAIT_MS : SHORT_WAIT_MS)) {
-            return batch.keepsOrderInHandover() ? Wait.MEMORY : Wait.UNRESERVED_MEMORY;
+            return batch.identity.isIdempotent() ? Wait.MEMORY : Wait.UNRESERVED_MEMORY;
         }
         CodeProbes.recordHit("replication.held_appends_refused");
         return new Reject(PartitionError.STORAGE_ERROR);
@@ -219,13 +219,13 @@ public final class AdmissionRules {
     }
 
     /**
-     * While the handover is deferred for the order of some producers, the batches of the others may use the memory
+     * While the handover is deferred for the order of some producers, idempotent batches may use the memory
      * reserve.
      */
     private boolean hasMemory(IncomingBatch batch, Leader leader, WaitingBatches earlier) {
         return hasUnreservedMemory(batch, earlier)
                 || (leader.isHandoverDeferred()
-                        && batch.keepsOrderInHandover()
+                        && batch.identity.isIdempotent()
                         && replica.getStore().hasLeaderReserveCapacity(batch.length));
     }
 
@@ -299,6 +299,20 @@ public final class AdmissionRules {
             return null;
         }
         return canWait(batch, LONG_WAIT_MS) ? Wait.PREDECESSOR : new Reject(PartitionError.EARLIER_BATCH_REJECTED);
+    }
+
+    /**
+     * Returns whether a client's batch has used three quarters of the time until its rejection or its client's timeout.
+     * The remainder suffices for a handover, which keeps its order.
+     */
+    boolean isNearTimeout(IncomingBatch batch) {
+        if (batch.origin == null) {
+            return false;
+        }
+        // With acks=0 or acks=1, a client may send any timeout.
+        int clientTimeoutMs = batch.origin.clientTimeoutMs();
+        long limitMs = clientTimeoutMs > 0 ? Math.min(LONG_WAIT_MS, clientTimeoutMs) : LONG_WAIT_MS;
+        return replica.getShard().getTimeMs() - batch.arrivalTimeMs >= limitMs * 3 / 4;
     }
 
     private boolean canWait(IncomingBatch batch, long limitMs) {

@@ -104,21 +104,15 @@ public final class AppendAdmission {
     private boolean admitBatch(IncomingBatch batch) {
         Leader leader = findLeader.get();
         if (leader != null && batch.origin != null && !batch.identity.isIdempotent() && !batch.isForwarded()) {
-            replica.getUnsequencedProducers()
-                    .recordBatch(
-                            batch.origin.client(),
-                            batch.identity.checksum(),
-                            batch.isForwardable(),
-                            batch.arrivalTimeMs,
-                            replica.getShard().getTimeMs());
+            replica.getUnsequencedProducers().recordBatch(batch.origin.client(), batch.arrivalTimeMs);
         }
         if (waiting.isBlocked(batch)) {
             return holdBatch(batch, null);
         }
         switch (rules.decideBatch(batch, leader, waiting)) {
             case Wait reason -> {
-                if (leader != null) {
-                    recordDiskWait(batch, reason, leader);
+                if (leader != null && reason == Wait.UNRESERVED_MEMORY && rules.isNearTimeout(batch)) {
+                    leader.endHandoverDeferral();
                 }
                 return holdBatch(batch, reason);
             }
@@ -138,15 +132,6 @@ public final class AppendAdmission {
         return true;
     }
 
-    private void recordDiskWait(IncomingBatch batch, Wait reason, Leader leader) {
-        long nowMs = replica.getShard().getTimeMs();
-        if (reason == Wait.MEMORY) {
-            leader.getDiskWaits().recordHeldBatch(nowMs);
-        } else if (reason == Wait.STORED_BATCH || reason == Wait.LOG_SEARCH || reason == Wait.TIMESTAMP_LOOKUP) {
-            leader.getDiskWaits().recordPendingSearch(batch.arrivalTimeMs, nowMs);
-        }
-    }
-
     private boolean holdBatch(IncomingBatch batch, @Nullable Wait reason) {
         if (reason == Wait.PREDECESSOR && !passRunning) {
             CodeProbes.recordHit("replication.early_batch_held");
@@ -157,10 +142,8 @@ public final class AppendAdmission {
     }
 
     private void appendBatch(IncomingBatch batch, Leader leader) {
-        if (leader.isHandoverDeferred() && batch.keepsOrderInHandover() && !rules.hasUnreservedMemory(batch, waiting)) {
+        if (leader.isHandoverDeferred() && batch.identity.isIdempotent() && !rules.hasUnreservedMemory(batch, waiting)) {
             replica.getStore().chargeLeaderReserve();
-            // The batch counts as held, so that its commit does not extend the deferral.
-            leader.getDiskWaits().recordHeldBatch(replica.getShard().getTimeMs());
         }
         long logAppendTimeMs = Decision.NO_TIMESTAMP;
         if (batch.origin != null && replica.getTopic().config().logAppendTime()) {

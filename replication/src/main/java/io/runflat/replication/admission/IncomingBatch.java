@@ -79,10 +79,6 @@ final class IncomingBatch implements AppendCallback {
         return origin != null && origin.reversesRetries() && !identity.isIdempotent();
     }
 
-    boolean keepsOrderInHandover() {
-        return identity.isIdempotent() || isForwardable();
-    }
-
     boolean isForwarded() {
         return callback instanceof ForwardedAppend;
     }

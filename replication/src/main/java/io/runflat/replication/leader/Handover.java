@@ -11,12 +11,11 @@ import io.runflat.replication.state.ShardContext;
  * Times one leader's response to the controller's request for a handover.
  *
  * <p>The commit rule hides a slow disk of the leader, whereas a move can reorder the batches of a producer without
- * idempotence. So a handover for a degraded disk is deferred while such a producer is connected and no other client
- * waits for the disk. Once one does, only a producer that is pipelining defers it, and only for
- * {@link #MAX_BLOCKED_MS}.
+ * idempotence. So a handover for a degraded disk is deferred while such a producer is connected, until staying would
+ * make its batches fail.
  */
 final class Handover {
-    /** Below the time after which a held batch is rejected, which would also reorder. */
+    /** A disk that prevents every commit for this long counts as failed. Below the clients' request timeouts. */
     private static final long MAX_BLOCKED_MS = 15_000;
 
     /**
@@ -26,15 +25,13 @@ final class Handover {
 
     private final ReplicaState replica;
     private final ShardContext shard;
-    private final DiskWaits diskWaits;
     private int target = PartitionInfo.NO_BROKER;
     private boolean deferred;
     private long drainStartMs;
     private long lastProgressMs;
     private long lastCommittedOffset;
 
-    Handover(ReplicaState replica, DiskWaits diskWaits) {
-        this.diskWaits = diskWaits;
+    Handover(ReplicaState replica) {
         this.replica = replica;
         this.shard = replica.getShard();
     }
@@ -52,24 +49,27 @@ final class Handover {
                     || !replica.getStore()
                             .hasCapacity(replica.getTopic().config().maxMessageBytes());
             boolean hasProgress = !isBlocked || replica.getLog().getCommittedOffset() != lastCommittedOffset;
-            boolean hasWaitingClient = diskWaits.hasWaitingClient(nowMs);
-            if (isNewRequest || (hasProgress && !hasWaitingClient)) {
+            if (isNewRequest || hasProgress) {
                 lastProgressMs = nowMs;
                 lastCommittedOffset = replica.getLog().getCommittedOffset();
             }
             // The controller withdraws the request when the disk has recovered, possibly in a later image.
             deferred = (isDeferrable() || (deferred && isLeaderHealthy()))
                     && replica.getUnsequencedProducers().hasOpenConnection()
-                    && (!hasWaitingClient || replica.getUnsequencedProducers().hasPipeliningConnection(nowMs))
                     && nowMs - lastProgressMs < MAX_BLOCKED_MS;
             if (!deferred) {
-                // During the pacer's delay, batches would accumulate behind one that waits for memory.
-                drainStartMs = hasWaitingClient && isDeferrable()
-                        ? nowMs
-                        : shard.getHandoverPacer().reserveStartMs(nowMs);
+                drainStartMs = shard.getHandoverPacer().reserveStartMs(nowMs);
             } else if (isNewRequest) {
                 CodeProbes.recordHit("replication.handover_deferred");
             }
+        }
+    }
+
+    /** Starts a deferred handover without the pacer's delay. */
+    void endDeferral() {
+        if (deferred) {
+            deferred = false;
+            drainStartMs = shard.getTimeMs();
         }
     }
 

@@ -39,7 +39,6 @@ public final class Leader implements OutboundStream.Listener {
     private final PendingAppends pendingAppends;
     private final LogStartTracker logStart;
     private final ExpiryConfirmation expiry;
-    private final DiskWaits diskWaits = new DiskWaits();
     private final Handover handover;
     private final long startTimeMs;
     private final Ticker.Task tickTask;
@@ -64,7 +63,7 @@ public final class Leader implements OutboundStream.Listener {
         this.isrPolicy = new IsrPolicy(replica, replicaSet, proposer, logStart);
         this.streams = new FollowerStreams(this, replica, replicaSet, senders);
         this.pendingAppends = new PendingAppends(shard);
-        this.handover = new Handover(replica, diskWaits);
+        this.handover = new Handover(replica);
         this.startTimeMs = shard.getTimeMs();
         this.tickTask = shard.getTicker().createTask(this::onTick);
         replicaSet.applyInfo(replica.getInfo(), shard.getTimeMs());
@@ -83,10 +82,6 @@ public final class Leader implements OutboundStream.Listener {
 
     public int getEpoch() {
         return epoch;
-    }
-
-    public DiskWaits getDiskWaits() {
-        return diskWaits;
     }
 
     public boolean isEpochMarkerCommitted() {
@@ -132,6 +127,11 @@ public final class Leader implements OutboundStream.Listener {
     /** Returns whether this leader stays although its disk is degraded. */
     public boolean isHandoverDeferred() {
         return handover.isDeferred();
+    }
+
+    /** Called when a batch for whose order the leader stays would soon time out. */
+    public void endHandoverDeferral() {
+        handover.endDeferral();
     }
 
     /** See {@link ReplicationSender.StreamSource}. */
@@ -221,14 +221,7 @@ public final class Leader implements OutboundStream.Listener {
 
     private void changeLogStart(long offset, int timeoutMs, @Nullable Consumer<PartitionError> callback) {
         logStart.addChange(offset, timeoutMs, callback);
-        diskWaits.recordPendingLogStart();
-        if (callback != null) {
-            diskWaits.recordLogStartWait(shard.getTimeMs());
-        }
-        log.advanceStartOffset(offset, () -> {
-            diskWaits.recordDurableLogStart();
-            onLogStartDurable(self, offset);
-        });
+        log.advanceStartOffset(offset, () -> onLogStartDurable(self, offset));
         streams.scheduleSend(0);
         tickTask.activate();
     }
@@ -253,7 +246,6 @@ public final class Leader implements OutboundStream.Listener {
     }
 
     public void onReadReady() {
-        diskWaits.recordCompletedRead();
         trackLogStart();
         streams.scheduleSend(0);
     }
@@ -378,9 +370,6 @@ public final class Leader implements OutboundStream.Listener {
 
         PartitionInfo info = replica.getInfo();
         isrPolicy.proposeRemovals();
-        if (!logStart.hasPendingChanges()) {
-            diskWaits.endLogStartWait();
-        }
         handover.updateState(!pendingAppends.isEmpty());
         proposeHandover();
         if (info.isr().size() < info.replicas().size()) {

@@ -16,7 +16,6 @@ import io.runflat.replication.admission.AppendAdmission;
 import io.runflat.replication.admission.BatchForwarder;
 import io.runflat.replication.follower.Follower;
 import io.runflat.replication.follower.ReplicationReceivers;
-import io.runflat.replication.leader.DiskWaits;
 import io.runflat.replication.leader.Leader;
 import io.runflat.replication.leader.ProposalBatcher;
 import io.runflat.replication.leader.ReplicationSenders;
@@ -199,14 +198,6 @@ final class Replica implements Partition, PartitionLog.Listener {
         state.notifyListeners();
     }
 
-    /** Ends the disk wait even if the consumer never repeats its read. */
-    void onPeerReadReady() {
-        if (leader != null) {
-            leader.getDiskWaits().recordCompletedRead();
-        }
-        state.notifyListeners();
-    }
-
     @Override
     public void onCorruptionFound(long startOffset, long endOffset) {
         rangeFetcher.requestRepair();
@@ -305,13 +296,6 @@ final class Replica implements Partition, PartitionLog.Listener {
     }
 
     @Override
-    public void recordLogStartWait() {
-        if (leader != null) {
-            leader.getDiskWaits().recordLogStartWait(state.getShard().getTimeMs());
-        }
-    }
-
-    @Override
     public long getHighWatermark() {
         return log.getCommittedOffset();
     }
@@ -366,15 +350,11 @@ final class Replica implements Partition, PartitionLog.Listener {
             return ReadStatus.OK;
         }
         if (leader != null && peerReads.readBatches(state, offset, endOffset, maxBytes, allowOversizedBatch, sink)) {
-            leader.getDiskWaits().recordCompletedRead();
             return ReadStatus.OK;
         }
         ReadStatus status = log.read(offset, endOffset, maxBytes, allowOversizedBatch, sink);
-        if (status == ReadStatus.PENDING && leader != null) {
-            leader.getDiskWaits().recordPendingRead(state.getShard().getTimeMs());
-            if (leader.isHandoverDeferred()) {
-                peerReads.requestOffset(state, offset);
-            }
+        if (status == ReadStatus.PENDING && leader != null && leader.isHandoverDeferred()) {
+            peerReads.requestOffset(state, offset);
         } else if (status == ReadStatus.ABSENT) {
             rangeFetcher.fetchForReader(offset);
             return ReadStatus.PENDING;
@@ -392,7 +372,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         if (closed) {
             callback.accept(new BatchLookup.Failed());
         } else {
-            log.findBatchByTimestamp(timestampMs, fromOffset, trackLookup(callback));
+            log.findBatchByTimestamp(timestampMs, fromOffset, callback);
         }
     }
 
@@ -401,20 +381,8 @@ final class Replica implements Partition, PartitionLog.Listener {
         if (closed) {
             callback.accept(new BatchLookup.Failed());
         } else {
-            log.findBatchWithMaxTimestamp(fromOffset, trackLookup(callback));
+            log.findBatchWithMaxTimestamp(fromOffset, callback);
         }
-    }
-
-    private Consumer<BatchLookup> trackLookup(Consumer<BatchLookup> callback) {
-        if (leader == null) {
-            return callback;
-        }
-        DiskWaits diskWaits = leader.getDiskWaits();
-        diskWaits.recordPendingLookup(state.getShard().getTimeMs());
-        return result -> {
-            diskWaits.recordCompletedLookup();
-            callback.accept(result);
-        };
     }
 
     @Override

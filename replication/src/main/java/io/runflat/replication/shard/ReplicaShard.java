@@ -86,7 +86,7 @@ final class ReplicaShard implements Shard {
         this.logs = logs;
         this.proposals = new ProposalBatcher(context, controller);
         this.repairs = new RangeFetchScheduler(context.getLoop(), transport);
-        this.peerReads = new PeerReadCache(context.getTicker(), transport, this::onPeerReadReady);
+        this.peerReads = new PeerReadCache(context.getTicker(), transport, ReplicaState::notifyListeners);
         this.forwarder = new BatchForwarder(context, transport);
         this.receivers = new ReplicationReceivers(context, transport);
         this.senders = new ReplicationSenders(context, this::openStream);
@@ -304,13 +304,6 @@ final class ReplicaShard implements Shard {
         Replica replica = replicas.get(subscription.partitionId());
         Leader leader = replica == null ? null : replica.findLeader();
         return leader == null ? null : leader.openStream(subscription, input);
-    }
-
-    private void onPeerReadReady(ReplicaState state) {
-        Replica replica = replicas.get(state.getId());
-        if (replica != null) {
-            replica.onPeerReadReady();
-        }
     }
 
     private @Nullable PartitionLog findLog(PartitionId partitionId) {
