@@ -14,6 +14,7 @@ import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.BatchIdentity;
 import io.runflat.replication.ClientActivity;
+import io.runflat.replication.ForwardingPolicy;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.RejectionHistory;
 import io.runflat.replication.RetryOrder;
@@ -69,7 +70,14 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
             @Override
             public AppendOrigin getOrigin() {
                 return new AppendOrigin(
-                        new RejectionHistory(), new ClientActivity(), 0, 30_000, 0, () -> Long.MAX_VALUE, false);
+                        new RejectionHistory(),
+                        new ClientActivity(),
+                        0,
+                        30_000,
+                        0,
+                        () -> Long.MAX_VALUE,
+                        false,
+                        ForwardingPolicy.NEVER);
             }
         });
     }

@@ -19,4 +19,5 @@ public record AppendOrigin(
         int clientTimeoutMs,
         long metadataVersion,
         LongSupplier responseTimeMs,
-        boolean reversesRetries) {}
+        boolean reversesRetries,
+        ForwardingPolicy forwarding) {}

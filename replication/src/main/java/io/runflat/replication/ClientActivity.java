@@ -16,6 +16,8 @@ public final class ClientActivity {
     private volatile long suspensionStartMs = NOT_SUSPENDED;
     private volatile long lastReadDelayStartMs;
     private volatile long lastReadDelayEndMs = Long.MIN_VALUE;
+    private volatile long openTimeMs;
+    private volatile boolean forwarded;
     private volatile boolean outputClosed;
     private volatile boolean closed;
 
@@ -42,9 +44,33 @@ public final class ClientActivity {
         return followsDelay ? readTimeNanos - TimeUnit.MILLISECONDS.toNanos(lastReadDelayStartMs) : 0;
     }
 
-    /** A stopping broker has closed its end. The client reacts by closing its own and retrying all pending batches. */
+    public void setOpenTimeMs(long monotonicTimeMs) {
+        openTimeMs = monotonicTimeMs;
+    }
+
+    public long getOpenTimeMs() {
+        return openTimeMs;
+    }
+
+    /**
+     * Records that a batch is forwarded, so no error tells the client of the new leader. The connection must make it
+     * refresh its metadata.
+     */
+    public void markForwarded() {
+        forwarded = true;
+    }
+
+    public boolean hasForwardedBatch() {
+        return forwarded;
+    }
+
+    /** The broker has closed its end. The client reacts by closing its own and retrying all pending batches. */
     public void markOutputClosed() {
         outputClosed = true;
+    }
+
+    public boolean isOutputClosed() {
+        return outputClosed;
     }
 
     public void markClosed() {
@@ -55,13 +81,8 @@ public final class ClientActivity {
         return closed;
     }
 
-    /**
-     * Returns whether the client has given up its requests, or may have done so unnoticed since the monotonic
-     * {@code timeMs}.
-     */
-    public boolean mayHaveAbandonedRequests(long timeMs, long nowMs) {
-        return (closed && !outputClosed)
-                || suspensionStartMs < nowMs - MAX_READ_DELAY_MS
-                || lastReadDelayEndMs >= timeMs;
+    /** Returns whether the client may have closed the connection unnoticed since the monotonic {@code timeMs}. */
+    public boolean hasReadDelaySince(long timeMs, long nowMs) {
+        return suspensionStartMs < nowMs - MAX_READ_DELAY_MS || lastReadDelayEndMs >= timeMs;
     }
 }

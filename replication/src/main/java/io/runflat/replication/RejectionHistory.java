@@ -2,6 +2,7 @@ package io.runflat.replication;
 
 import io.runflat.common.PartitionId;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.IntConsumer;
@@ -85,6 +86,15 @@ public final class RejectionHistory {
             orderedBatchCount += order.getBatchCount();
         }
         reportCount();
+    }
+
+    /** {@code checksums} are those of batches that the client sent on another connection, in their original order. */
+    public void adoptRetryOrder(PartitionId partitionId, List<Integer> checksums, AppendOrigin origin) {
+        if (!checksums.isEmpty()) {
+            RetryOrder order = Objects.requireNonNullElseGet(removeRetryOrder(partitionId), RetryOrder::new);
+            order.adoptOrder(checksums, origin.arrivalTimeMs());
+            putRetryOrder(partitionId, order);
+        }
     }
 
     /** Records a retriable error, unless an earlier batch is still to be retried. */

@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
  */
 public final class RetryOrder {
     /** Three times the clients' default limit of requests in flight. */
-    private static final int MAX_BATCH_COUNT = 15;
+    public static final int MAX_BATCH_COUNT = 15;
 
     private static final class Entry {
         final int checksum;
@@ -27,7 +27,6 @@ public final class RetryOrder {
             this.responseTimeMs = responseTimeMs;
         }
 
-        /** The result of a forwarded batch is recorded only as a response time. */
         boolean isHeld() {
             return hasReturned && responseTimeMs.getAsLong() == Long.MAX_VALUE;
         }
@@ -37,6 +36,20 @@ public final class RetryOrder {
 
     public int getBatchCount() {
         return entries.size();
+    }
+
+    public List<Integer> listChecksums() {
+        return entries.stream().map(entry -> entry.checksum).toList();
+    }
+
+    /** Puts the batches that were rejected on another connection first. They count as rejected at {@code timeMs}. */
+    void adoptOrder(List<Integer> checksums, long timeMs) {
+        for (int checksum : checksums.reversed()) {
+            int index = findIndex(checksum);
+            entries.addFirst(index < entries.size() ? entries.remove(index) : new Entry(checksum, () -> timeMs));
+        }
+        entries.subList(Math.min(entries.size(), MAX_BATCH_COUNT), entries.size())
+                .clear();
     }
 
     /** The times are those of the batch's {@link AppendOrigin}. */

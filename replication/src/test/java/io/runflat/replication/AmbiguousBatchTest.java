@@ -67,7 +67,6 @@ class AmbiguousBatchTest {
     }
 
     @Test
-    @ExpectedToFail(value = "identical-batch-matches-abandoned-one", withExceptions = AssertionError.class)
     void newBatchThatIsIdenticalToAnAbandonedOneKeepsItsOrder() {
         ByteBuf batch = storeAbandonedBatch();
         cluster.waitForResult(leader.appendFromClient(2, 1));
@@ -76,7 +75,7 @@ class AmbiguousBatchTest {
         assertThat(leader.readCommitted()).containsExactly(1L, 2L, 1L);
     }
 
-    /** The batch fails after its append, so the leader awaits its retry. */
+    /** The batch fails after its append, and its client does not retry it. */
     private ByteBuf storeAbandonedBatch() {
         leader.clientsReverseRetries = true;
         ByteBuf batch = leader.createBatch(1, RecordBatches.NO_PRODUCER_ID, -1, -1);

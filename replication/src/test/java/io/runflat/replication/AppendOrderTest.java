@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordBatches;
 import io.runflat.replication.TestBroker.AppendResult;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -59,23 +60,20 @@ class AppendOrderTest {
     }
 
     @Test
-    void batchesThatTheOldLeaderRejectsAreStoredInOrderWhateverTheOrderOfTheirRetries() {
+    void batchesThatTheOldLeaderHoldsAreStoredInOrder() {
         List<ByteBuf> batches =
                 LongStream.range(0, 4).mapToObj(this::createBatch).toList();
         useReversingClients();
         cluster.handoverTarget = 2;
         cluster.publishImage();
-        List<AppendResult> rejections = batches.stream()
+        List<AppendResult> results = batches.stream()
                 .map(batch -> cluster.getBroker(1).appendBatch(batch.copy(), 1))
                 .toList();
         cluster.electLeader(2, List.of(1, 2, 3));
 
-        for (AppendResult rejection : rejections) {
-            assertThat(cluster.waitForResult(rejection).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
-        }
-        for (int index = batches.size() - 1; index >= 0; index--) {
-            assertThat(sendBatch(2, batches.get(index)).baseOffset).isEqualTo(index);
-        }
+        assertThat(results)
+                .map(result -> cluster.waitForResult(result).baseOffset)
+                .containsExactly(0L, 1L, 2L, 3L);
         assertThat(sendBatch(2, batches.getFirst()).baseOffset)
                 .as("an identical new batch")
                 .isEqualTo(4);
@@ -88,16 +86,17 @@ class AppendOrderTest {
                 LongStream.range(0, 4).mapToObj(this::createBatch).toList();
         useReversingClients();
         List.of(2, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(true));
-        batches.subList(0, 2).forEach(batch -> cluster.getBroker(1).appendBatch(batch.copy(), 1));
+        List<AppendResult> results = new ArrayList<>();
+        batches.subList(0, 2).forEach(batch -> results.add(cluster.getBroker(1).appendBatch(batch.copy(), 1)));
         cluster.scheduler.runForMs(50);
         // The followers apply the election before these two reach them.
-        batches.subList(2, 4).forEach(batch -> cluster.getBroker(1).appendBatch(batch.copy(), 1));
+        batches.subList(2, 4).forEach(batch -> results.add(cluster.getBroker(1).appendBatch(batch.copy(), 1)));
         cluster.electLeader(newLeader, List.of(1, 2, 3));
         List.of(2, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(false));
 
-        for (int index = batches.size() - 1; index >= 0; index--) {
-            assertThat(sendBatch(newLeader, batches.get(index)).baseOffset).isEqualTo(index);
-        }
+        assertThat(results)
+                .map(result -> cluster.waitForResult(result).baseOffset)
+                .containsExactly(0L, 1L, 2L, 3L);
         assertThat(cluster.getBroker(newLeader).readCommitted()).containsExactly(0L, 1L, 2L, 3L);
     }
 
@@ -129,10 +128,8 @@ class AppendOrderTest {
         useReversingClients();
         cluster.electLeader(2, List.of(1, 2, 3));
         cluster.scheduler.runForMs(5_000);
-        ByteBuf first = createBatch(1);
-        sendBatch(1, first);
+        sendBatch(1, createBatch(1));
 
-        cluster.getBroker(2).appendBatch(first, 1);
         AppendResult third = cluster.getBroker(2).appendFromClient(3, 1);
         cluster.scheduler.runForMs(10);
         cluster.getBroker(1).appendFromClient(2, 1);
@@ -147,23 +144,26 @@ class AppendOrderTest {
         cluster.electLeader(2, List.of(1, 2, 3));
         cluster.scheduler.runForMs(200);
         List.of(1, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(true));
-        ByteBuf batch = createBatch(1);
-        sendBatch(1, batch);
+        // Broker 4 has no replica, so it can miss an election.
+        AppendResult result = cluster.getBroker(4).redirectBatch(createBatch(1), 1);
+        cluster.scheduler.runForMs(50);
         assertThat(cluster.getBroker(2).getLog().getEndOffset()).isEqualTo(1);
         for (int id : List.of(1, 3)) {
             cluster.getBroker(id).crash();
             cluster.getBroker(id).start();
         }
+        cluster.getBroker(4).process.pause();
         cluster.electLeader(3, List.of(1, 2, 3));
         cluster.commitValues(100);
         cluster.electLeader(2, List.of(1, 2, 3));
+        cluster.getBroker(4).process.resume();
 
-        sendBatch(2, batch);
+        assertThat(cluster.waitForResult(result).baseOffset).isEqualTo(1);
         assertThat(cluster.getBroker(2).readCommitted()).containsExactly(100L, 1L);
     }
 
     @Test
-    void batchOfAClientThatRebuildsItsRetriesIsNotForwarded() {
+    void batchOfAClientThatAwaitsNoResponseIsNotForwarded() {
         cluster.electLeader(2, List.of(1, 2, 3));
 
         assertThat(sendBatch(1, createBatch(1)).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
@@ -184,7 +184,8 @@ class AppendOrderTest {
                 timeoutMs,
                 Long.MAX_VALUE,
                 () -> Long.MAX_VALUE,
-                true);
+                true,
+                ForwardingPolicy.ALWAYS);
         AppendResult result = new AppendResult();
         formerLeader.execute(() -> formerLeader
                 .getPartition()
@@ -205,7 +206,7 @@ class AppendOrderTest {
     }
 
     private void useReversingClients() {
-        List.of(1, 2, 3).forEach(id -> cluster.getBroker(id).clientsReverseRetries = true);
+        List.of(1, 2, 3, 4).forEach(id -> cluster.getBroker(id).clientsReverseRetries = true);
     }
 
     private AppendResult sendBatch(int brokerId, ByteBuf batch) {

@@ -4,16 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordBatches;
+import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.security.AclSet;
 import io.runflat.metadata.security.SecurityImage;
 import io.runflat.replication.TestBroker.AppendResult;
 import io.runflat.testkit.ChecksumCollisions;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Broker 1 has handed over to broker 2, and gets batches of a client that reverses its retries. */
 class ForwardingTest {
@@ -42,38 +46,143 @@ class ForwardingTest {
         sendBatch(formerLeader, batch);
 
         assertThat(sendBatch(leader, other).baseOffset).isEqualTo(1);
-        assertThat(sendBatch(leader, batch).baseOffset).isZero();
         assertThat(leader.readCommitted()).containsExactly(1L, 2L);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void nextLeaderRecognizesTheRetry(boolean isRestarted) {
-        TestBroker nextLeader = cluster.getBroker(3);
-        sendBatch(formerLeader, batch);
-        if (isRestarted) {
-            nextLeader.crash();
-            nextLeader.start();
-            cluster.publishImage();
-        }
-        cluster.scheduler.runForMs(500);
-        leader.crash();
-        cluster.electLeader(3, List.of(1, 3));
-        cluster.scheduler.runForMs(120_000);
+    @Test
+    void batchIsAcknowledgedWithTheLeadersOffsetOnlyOnceItIsCommitted() {
+        cluster.commitValues(100);
+        setFollowerDisksStalled(true);
+        AppendResult result = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
+        cluster.scheduler.runForMs(5_000);
+        assertThat(leader.getLog().getEndOffset()).isEqualTo(2);
+        assertThat(result.isDone()).isFalse();
+        setFollowerDisksStalled(false);
 
-        assertThat(sendBatch(nextLeader, batch).baseOffset).isZero();
-        assertThat(nextLeader.readCommitted()).containsExactly(1L);
+        assertThat(cluster.waitForResult(result).baseOffset).isEqualTo(1);
+        assertThat(formerLeader.getClient(CONNECTION_ID).hasForwardedBatch()).isTrue();
     }
 
     @Test
-    void nextLeaderStoresAnIdenticalBatchAfterTheRetry() {
-        sendBatch(formerLeader, batch);
-        cluster.scheduler.runForMs(500);
-        sendBatch(leader, batch);
-        cluster.scheduler.runForMs(10);
-        cluster.electLeader(3, List.of(1, 2, 3));
+    void batchIsAcknowledgedWithTheLeadersLogAppendTime() {
+        cluster.topicConfig = TopicConfig.create(Map.of("message.timestamp.type", "LogAppendTime"), Map.of());
+        cluster.publishImage();
+        long startTimeMs = leader.process.getWallClockMs();
 
-        assertThat(sendBatch(cluster.getBroker(3), batch).baseOffset).isEqualTo(1);
+        assertThat(sendBatch(formerLeader, batch).logAppendTimeMs)
+                .isBetween(startTimeMs, leader.process.getWallClockMs());
+    }
+
+    @Test
+    void newBatchThatIsIdenticalToAForwardedOneIsStored() {
+        sendBatch(formerLeader, batch);
+        sendBatch(leader, createBatch(2));
+
+        assertThat(sendBatch(leader, batch).baseOffset).isEqualTo(2);
+        assertThat(leader.readCommitted()).containsExactly(1L, 2L, 1L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,false", "1,true", "2,false", "3,false", "3,true"})
+    void uncommittedBatchesAreStoredOnceByTheNextLeader(int nextLeaderId, boolean isLeaderLost) {
+        setFollowerDisksStalled(true);
+        List<AppendResult> results = new ArrayList<>(forwardValues(1, 2));
+        cluster.scheduler.runForMs(100);
+        assertThat(leader.getLog().getEndOffset()).isEqualTo(2);
+        if (isLeaderLost) {
+            leader.crash();
+        }
+        results.addAll(forwardValues(3));
+        cluster.electLeader(nextLeaderId, isLeaderLost ? List.of(1, 3) : List.of(1, 2, 3));
+        results.addAll(forwardValues(4));
+        setFollowerDisksStalled(false);
+
+        assertThat(results)
+                .map(result -> cluster.waitForResult(result).baseOffset)
+                .containsExactly(0L, 1L, 2L, 3L);
+        assertThat(cluster.getBroker(nextLeaderId).readCommitted()).containsExactly(1L, 2L, 3L, 4L);
+    }
+
+    @Test
+    void batchThatTheNextLeaderLacksIsAppendedAgain() {
+        leader.process.pause();
+        AppendResult result = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
+        cluster.electLeader(3, List.of(1, 3));
+
+        assertThat(cluster.waitForResult(result).baseOffset).isZero();
+        leader.process.resume();
+        cluster.scheduler.runForMs(1_000);
+        assertThat(cluster.getBroker(3).readCommitted()).containsExactly(1L);
+    }
+
+    @Test
+    void uncommittedBatchIsRejectedSoonAfterItsLeaderHasStoppedResponding() {
+        setFollowerDisksStalled(true);
+        AppendResult result = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
+        cluster.scheduler.runForMs(100);
+        leader.process.pause();
+        cluster.scheduler.runForMs(1_500);
+
+        assertThat(result.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @Test
+    void batchesThatCrossTheCloseOfTheirConnectionAreStoredOnceAndInOrder() {
+        formerLeader.getClient(CONNECTION_ID).markOutputClosed();
+        List<ByteBuf> batches = List.of(batch, createBatch(2), createBatch(3));
+        batches.forEach(source ->
+                assertThat(sendBatch(formerLeader, source).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER));
+        assertThat(leader.getLog().getEndOffset()).isZero();
+
+        assertRetriesAreStoredInOrder(batches, leader);
+    }
+
+    @Test
+    void batchesThatCrossTheCloseAtTheLeaderAreStoredOnceAndInOrder() {
+        leader.getClient(CONNECTION_ID + 1).markOutputClosed();
+        List<ByteBuf> batches = List.of(batch, createBatch(2), createBatch(3));
+        batches.forEach(source -> cluster.waitForResult(leader.appendBatch(source.copy(), CONNECTION_ID + 1)));
+
+        assertRetriesAreStoredInOrder(batches, leader);
+    }
+
+    @Test
+    void rejectedBatchesKeepTheirOrderAtALaterLeader() {
+        leader.process.pause();
+        List<ByteBuf> batches = List.of(batch, createBatch(2), createBatch(3));
+        batches.stream()
+                .map(source -> formerLeader.appendBatch(source.copy(), CONNECTION_ID))
+                .toList()
+                .forEach(result -> assertThat(cluster.waitForResult(result).error)
+                        .isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER));
+        cluster.electLeader(3, List.of(1, 3));
+
+        assertRetriesAreStoredInOrder(batches, cluster.getBroker(3));
+    }
+
+    @Test
+    void reversedRetriesAreNotForwarded() {
+        formerLeader.getClient(CONNECTION_ID + 1).markOutputClosed();
+        List<ByteBuf> batches = List.of(batch, createBatch(2), createBatch(3));
+        batches.forEach(source -> cluster.waitForResult(formerLeader.appendBatch(source.copy(), CONNECTION_ID + 1)));
+
+        batches.reversed()
+                .forEach(source -> assertThat(sendBatch(formerLeader, source).error)
+                        .isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER));
+        assertRetriesAreStoredInOrder(batches, leader);
+    }
+
+    @Test
+    void unknownClientIsForwardedOnlyOnAConnectionFromBeforeTheHandover() {
+        formerLeader.clientsReverseRetries = false;
+        formerLeader.otherClientsForwarding = ForwardingPolicy.AFTER_HANDOVER;
+        long nowMs = formerLeader.process.getMonotonicMs();
+        formerLeader.getClient(1).setOpenTimeMs(nowMs - 6_000);
+        formerLeader.getClient(2).setOpenTimeMs(nowMs - 1_000);
+
+        assertThat(cluster.waitForResult(formerLeader.appendFromClient(1, 1)).error)
+                .isEqualTo(PartitionError.NONE);
+        assertRejectedAndStored(formerLeader.appendFromClient(2, 2), 1L);
     }
 
     @Test
@@ -148,25 +257,31 @@ class ForwardingTest {
         assertThat(leader.readCommitted()).containsExactly(1L, 2L);
     }
 
-    /** A re-authentication, or a new connection's wait for its quota, can delay a request that long. */
-    @Test
-    @ExpectedToFail(value = "delayed-batch-is-overtaken", withExceptions = AssertionError.class)
-    void batchThatReachesTheFormerLeaderLateKeepsItsOrder() {
-        leader.appendFromClient(2, CONNECTION_ID);
+    /**
+     * The brokers receive the same requests whether the client delayed its first batch, as during a re-authentication,
+     * or sent its second one to a former leader.
+     */
+    @ParameterizedTest
+    @CsvSource({"1,2", "2,1"})
+    void batchThatReachesTheFormerLeaderLateIsStoredOnceInTheOrderOfArrival(long directValue, long lateValue) {
+        AppendResult direct = leader.appendFromClient(directValue, CONNECTION_ID);
         cluster.scheduler.runForMs(150);
-        sendBatch(formerLeader, batch);
-        sendBatch(leader, batch);
 
-        assertThat(leader.readCommitted()).containsExactly(1L, 2L);
+        assertThat(direct.baseOffset).isZero();
+        assertThat(sendBatch(formerLeader, createBatch(lateValue)).baseOffset).isEqualTo(1);
+        assertThat(leader.readCommitted()).containsExactly(directValue, lateValue);
     }
 
     /** The retry of batch 1 arrives between batches 2 and 3, while the leader holds the connection's first batch. */
     @Test
     void newBatchDoesNotOvertakeOneThatWaitedForARetry() {
+        leader.process.pause();
         AppendResult rejected = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
-        cluster.electLeader(1, List.of(1, 2, 3));
-        formerLeader.appendFromClient(2, CONNECTION_ID);
+        ByteBuf second = createBatch(2);
+        formerLeader.appendBatch(second.copy(), CONNECTION_ID);
         assertThat(cluster.waitForResult(rejected).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        cluster.electLeader(1, List.of(1, 3));
+        formerLeader.appendBatch(second.copy(), CONNECTION_ID);
         formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
         formerLeader.appendFromClient(3, CONNECTION_ID);
         cluster.scheduler.runForMs(1_000);
@@ -176,31 +291,27 @@ class ForwardingTest {
 
     @Test
     void reelectedLeaderDoesNotAppendAheadOfABatchThatItIsForwarding() {
+        sendBatch(formerLeader, createBatch(100));
         leader.process.pause();
-        AppendResult rejected = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
-        cluster.scheduler.runForMs(5);
+        AppendResult first = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
+        cluster.scheduler.runForMs(30);
         cluster.electLeader(1, List.of(1, 3));
-        ByteBuf secondBatch = createBatch(2);
-        AppendResult second = formerLeader.appendBatch(secondBatch.copy(), CONNECTION_ID);
-        assertThat(cluster.waitForResult(rejected).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
-        sendBatch(formerLeader, batch);
-        if (cluster.waitForResult(second).error != PartitionError.NONE) {
-            sendBatch(formerLeader, secondBatch);
-        }
+        AppendResult second = formerLeader.appendFromClient(2, CONNECTION_ID);
 
-        assertThat(formerLeader.readCommitted()).containsExactly(1L, 2L);
+        assertThat(cluster.waitForResult(first).baseOffset).isEqualTo(1);
+        assertThat(cluster.waitForResult(second).baseOffset).isEqualTo(2);
+        assertThat(formerLeader.readCommitted()).containsExactly(100L, 1L, 2L);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void identicalBatchesKeepTheirPositions(int forwardingCount) {
-        List<ByteBuf> batches = List.of(batch, batch, createBatch(2));
-        for (int count = 0; count < forwardingCount; count++) {
-            batches.forEach(source -> formerLeader.appendBatch(source.copy(), CONNECTION_ID));
-            cluster.scheduler.runForMs(200);
-        }
-        batches.reversed().forEach(source -> sendBatch(leader, source));
+    @Test
+    void identicalBatchesKeepTheirPositions() {
+        List<AppendResult> results = Stream.of(batch, batch, createBatch(2))
+                .map(source -> formerLeader.appendBatch(source.copy(), CONNECTION_ID))
+                .toList();
 
+        assertThat(results)
+                .map(result -> cluster.waitForResult(result).baseOffset)
+                .containsExactly(0L, 1L, 2L);
         assertThat(leader.readCommitted()).containsExactly(1L, 1L, 2L);
     }
 
@@ -219,6 +330,28 @@ class ForwardingTest {
         cluster.scheduler.runForMs(1);
 
         assertThat(queued.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    /** Sends {@code batches}, whose values are 1 to 3, in reverse order. */
+    private void assertRetriesAreStoredInOrder(List<ByteBuf> batches, TestBroker broker) {
+        List<AppendResult> results = batches.reversed().stream()
+                .map(source -> broker.appendBatch(source.copy(), CONNECTION_ID))
+                .toList();
+
+        assertThat(results)
+                .map(result -> cluster.waitForResult(result).baseOffset)
+                .containsExactly(2L, 1L, 0L);
+        assertThat(broker.readCommitted()).containsExactly(1L, 2L, 3L);
+    }
+
+    private List<AppendResult> forwardValues(long... values) {
+        return LongStream.of(values)
+                .mapToObj(value -> formerLeader.appendFromClient(value, CONNECTION_ID))
+                .toList();
+    }
+
+    private void setFollowerDisksStalled(boolean isStalled) {
+        List.of(1, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(isStalled));
     }
 
     private void assertRejectedAndStored(AppendResult result, Long... expectedValues) {

@@ -12,7 +12,8 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A client without idempotence retries batches 1 to 3, which were rejected for too few replicas, in another order. */
 class RetryOrderTest {
@@ -116,7 +117,7 @@ class RetryOrderTest {
     }
 
     @Test
-    void retryOfAnAppendedBatchIsNoConfirmationOfAbandonment() {
+    void retryOfAnAppendedBatchKeepsItsOrder() {
         restoreIsr();
         sendBatches(1, 2, 3);
         List.of(2, 3).forEach(brokerId -> cluster.getBroker(brokerId).setDiskStalled(true));
@@ -130,16 +131,39 @@ class RetryOrderTest {
         restoreIsr();
 
         assertThat(sendBatches(6, 4, 5)).containsOnly(PartitionError.NONE);
-        assertThat(leader.readCommitted()).containsExactly(1L, 2L, 3L, 4L, 5L, 6L);
+        assertThat(leader.readCommitted()).containsExactly(1L, 2L, 3L, 4L, 4L, 5L, 6L);
     }
 
     @Test
-    @ExpectedToFail(value = "reversed-retries", withExceptions = AssertionError.class)
     void retriesOnAnotherConnectionKeepTheirOrder() {
         restoreIsr();
         connectionId++;
         sendBatches(3, 2, 1);
 
+        assertThat(leader.readCommitted()).containsExactly(1L, 2L, 3L);
+    }
+
+    /**
+     * The broker receives the same requests whether the client retries two batches that a broken connection lost, or
+     * sends two new ones.
+     */
+    @ParameterizedTest
+    @CsvSource({"5,4", "4,5"})
+    void batchesThatNoBrokerHasSeenAreStoredInTheOrderOfArrival(long firstValue, long secondValue) {
+        restoreIsr();
+        connectionId++;
+
+        assertThat(sendBatches(firstValue, secondValue)).containsOnly(PartitionError.NONE);
+        assertThat(leader.readCommitted()).containsExactly(firstValue, secondValue);
+    }
+
+    @Test
+    void retriesOnAnotherConnectionDoNotWaitForAStoredBatch() {
+        restoreIsr();
+        sendBatches(1);
+        connectionId++;
+
+        assertThat(sendBatches(3, 2)).containsOnly(PartitionError.NONE);
         assertThat(leader.readCommitted()).containsExactly(1L, 2L, 3L);
     }
 

@@ -42,6 +42,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** A broker's storage and replication on a simulated disk and network. */
 final class TestBroker {
@@ -78,6 +79,7 @@ final class TestBroker {
     int keyMapBytes = 1 << 20;
 
     boolean clientsReverseRetries;
+    ForwardingPolicy otherClientsForwarding = ForwardingPolicy.NEVER;
     boolean clientsHaveOtherPartitions;
     boolean batchesViolateTopicRules;
     ByteBuf forbiddenBatch;
@@ -322,11 +324,26 @@ final class TestBroker {
     }
 
     AppendResult appendBatch(ByteBuf batch, long connectionId) {
+        return submitBatch(
+                batch, connectionId, callback -> getPartition().append(batch, 0, BATCH_SIZE, 30_000, callback));
+    }
+
+    /** Like {@link #appendBatch}, for a broker without a replica. */
+    AppendResult redirectBatch(ByteBuf batch, long connectionId) {
+        return submitBatch(
+                batch,
+                connectionId,
+                callback -> manager.getShards()
+                        .getFirst()
+                        .redirectAppend(TestCluster.PARTITION_ID, batch, 0, BATCH_SIZE, callback));
+    }
+
+    private AppendResult submitBatch(ByteBuf batch, long connectionId, Consumer<AppendCallback> submitter) {
         AppendResult result = new AppendResult();
         long[] responseTimeMs = {Long.MAX_VALUE};
         incompleteAppendCount++;
         lastResult = result;
-        execute(() -> getPartition().append(batch, 0, BATCH_SIZE, 30_000, new AppendCallback() {
+        execute(() -> submitter.accept(new AppendCallback() {
             @Override
             public void onAppendComplete(PartitionError error, long baseOffset) {
                 responseTimeMs[0] = shardLoop.getClock().getMonotonicMs();
@@ -368,7 +385,8 @@ final class TestBroker {
                                 () -> writesResponsesInOrder && result == lastResult && incompleteAppendCount > 0
                                         ? Long.MAX_VALUE
                                         : responseTimeMs[0],
-                                clientsReverseRetries);
+                                clientsReverseRetries,
+                                clientsReverseRetries ? ForwardingPolicy.ALWAYS : otherClientsForwarding);
             }
         }));
         return result;

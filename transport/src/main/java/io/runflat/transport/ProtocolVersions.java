@@ -7,6 +7,9 @@ public record ProtocolVersions(int lowest, int highest) {
     /** Snapshot pieces have storage format 4 instead of 3. */
     public static final int SNAPSHOT_FORMAT_4 = 4;
 
+    /** A leader reports the commit of a forwarded batch, and accepts the order of rejected ones. */
+    public static final int ACKNOWLEDGED_FORWARDING = 4;
+
     /** A release that changes a message raises {@code highest}, and keeps the previous release's in the range. */
     public static final ProtocolVersions SUPPORTED = new ProtocolVersions(3, 4);
 

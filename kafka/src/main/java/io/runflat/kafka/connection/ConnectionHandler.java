@@ -14,6 +14,7 @@ import io.runflat.kafka.codec.RequestFrameDecoder;
 import io.runflat.kafka.memory.ClientMemory.Pool;
 import io.runflat.kafka.memory.ReadAdmission;
 import io.runflat.kafka.memory.ReadBufferAllocator;
+import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.security.ClientSession;
 import io.runflat.transport.tls.TlsErrors;
 import java.io.IOException;
@@ -54,6 +55,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     private final ReadAdmission readAdmission;
     private final ConnectionTimeouts timeouts;
     private final RequestDispatcher dispatcher;
+    private final LingeringClose lingeringClose;
     private final MetadataRefreshTrigger metadataRefreshTrigger;
     private final Runnable startTask = this::startDispatching;
     private final Runnable turnTask = this::runTurn;
@@ -80,7 +82,9 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
         this.timeouts = new ConnectionTimeouts(limits, loop.getClock());
         this.dispatcher =
                 new RequestDispatcher(connection, registry, responses, frames::getQueuedBytes, this::resumeDispatching);
-        this.metadataRefreshTrigger = new MetadataRefreshTrigger(connection, responses);
+        this.lingeringClose = new LingeringClose(connection, responses, this::resumeDispatching);
+        this.metadataRefreshTrigger = new MetadataRefreshTrigger(connection, responses, lingeringClose);
+        connection.getActivity().setOpenTimeMs(loop.getClock().getMonotonicMs());
         connection.setCloseListener(this::releaseResources);
     }
 
@@ -152,8 +156,21 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     /** See {@link LingeringClose}. Thread-safe. */
     public CompletableFuture<Void> closeForShutdown() {
         CompletableFuture<Void> completion = new CompletableFuture<>();
-        loop.execute(() ->
-                LingeringClose.closeConnection(connection, responses, metadataRefreshTrigger.hasFetched(), completion));
+        loop.execute(() -> {
+            boolean mayReverseRetries = connection.hasReversingProducer()
+                    || (!metadataRefreshTrigger.hasFetched()
+                            && ClientSoftware.getSoftware(channel).reversesRetries());
+            if (mayReverseRetries || connection.getActivity().hasForwardedBatch()) {
+                lingeringClose.recordResponse();
+                var _ = lingeringClose
+                        .start(metadataRefreshTrigger.hasProduced())
+                        .thenRun(() -> completion.complete(null));
+                loop.scheduleMs(LingeringClose.TIMEOUT_MS, () -> completion.complete(null));
+            } else {
+                var _ = channel.close();
+                completion.complete(null);
+            }
+        });
         return completion;
     }
 
@@ -169,6 +186,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
     private void onResponseSent() {
         timeouts.recordActivity();
+        metadataRefreshTrigger.onResponseSent();
         resumeDispatching();
     }
 
@@ -186,6 +204,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
     private void runTurn() {
         turnScheduled = false;
+        metadataRefreshTrigger.checkBacklog();
         int requestCount = 0;
         int byteCount = 0;
         while (!connection.isClosed()
@@ -229,7 +248,8 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
         boolean waitsForQuota = dispatcher.getPendingBytes() > 0
                 && session.getRemainingMuteNanos() > 0
                 && !connection.hasProducedWithoutAcks();
-        return (waitsForQuota || dispatcher.isWaitingForCommit()) && !isInputLimitReached();
+        return (waitsForQuota || dispatcher.isWaitingForCommit() || lingeringClose.blocksRequests())
+                && !isInputLimitReached();
     }
 
     private boolean isInputLimitReached() {

@@ -2,30 +2,82 @@ package io.runflat.kafka.connection;
 
 import io.netty.channel.socket.DuplexChannel;
 import io.runflat.common.CodeProbes;
+import io.runflat.common.EventLoop;
 import io.runflat.kafka.protocol.ClientSoftware;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Ends a connection when its broker stops. A producer that reverses its retries would reorder the batches that cross
- * the close in transit. So only the output is closed, and the requests are still processed until the client has closed
- * its end. Their batches are forwarded to the leaders, which then recognize the retries. Owned by the connection's
- * loop.
+ * Closes a producer's connection without duplicating or reordering its batches. It dispatches no further request,
+ * writes the pending responses, and closes only the output. The client retries the requests that cross that close,
+ * possibly in reverse order. So they are still read, and their batches without a producer ID are rejected, which
+ * announces their order. Owned by the connection's loop.
  */
 final class LingeringClose {
     /** A producer closes its end after one round trip, or after a pause of its JVM. The process waits for up to 5 s. */
-    private static final long TIMEOUT_MS = 4_000;
+    static final long TIMEOUT_MS = 4_000;
 
-    private LingeringClose() {}
+    /** kafka-python discards the responses that it reads together with the end of the stream. */
+    private static final long LAST_RESPONSE_WAIT_MS = 100;
 
-    static void closeConnection(
-            ClientConnection connection,
-            ResponseQueue responses,
-            boolean hasFetched,
-            CompletableFuture<Void> completion) {
-        boolean mayReverseRetries = connection.hasReversingProducer()
-                || (!hasFetched
-                        && ClientSoftware.getSoftware(connection.getChannel()).reversesRetries());
-        if (!mayReverseRetries || !(connection.getChannel() instanceof DuplexChannel channel) || !channel.isOpen()) {
+    private static final long POLL_INTERVAL_MS = 10;
+
+    private final ClientConnection connection;
+    private final ResponseQueue responses;
+    private final Runnable resumeListener;
+    private final EventLoop loop;
+    private final CompletableFuture<Void> completion = new CompletableFuture<>();
+    private boolean started;
+    private long lastResponseTimeMs;
+
+    /** {@code resumeListener} runs when {@link #blocksRequests} has become false. */
+    LingeringClose(ClientConnection connection, ResponseQueue responses, Runnable resumeListener) {
+        this.connection = connection;
+        this.responses = responses;
+        this.resumeListener = resumeListener;
+        this.loop = connection.getShard().getLoop();
+    }
+
+    boolean isStarted() {
+        return started;
+    }
+
+    boolean blocksRequests() {
+        return started && !connection.getActivity().isOutputClosed();
+    }
+
+    void recordResponse() {
+        lastResponseTimeMs = loop.getClock().getMonotonicMs();
+    }
+
+    /** Idempotent. Completes once the connection is closed and all its requests have completed. */
+    CompletableFuture<Void> start(boolean awaitsResponses) {
+        if (!started) {
+            started = true;
+            if (awaitsResponses) {
+                closeOutputWhenIdle();
+            } else {
+                closeOutput();
+            }
+        }
+        return completion;
+    }
+
+    private void closeOutputWhenIdle() {
+        ClientSoftware software = ClientSoftware.getSoftware(connection.getChannel());
+        boolean isIdle = responses.isEmpty()
+                && responses.getUnsentBytes() == 0
+                && (software == ClientSoftware.JAVA
+                        || software == ClientSoftware.LIBRDKAFKA
+                        || loop.getClock().getMonotonicMs() - lastResponseTimeMs >= LAST_RESPONSE_WAIT_MS);
+        if (isIdle || !connection.getChannel().isOpen()) {
+            closeOutput();
+        } else {
+            loop.scheduleMs(POLL_INTERVAL_MS, this::closeOutputWhenIdle);
+        }
+    }
+
+    private void closeOutput() {
+        if (!(connection.getChannel() instanceof DuplexChannel channel) || !channel.isOpen()) {
             var _ = connection.getChannel().close();
             completion.complete(null);
             return;
@@ -34,6 +86,9 @@ final class LingeringClose {
         connection.getActivity().markOutputClosed();
         responses.discardOutput(() -> completion.complete(null));
         var _ = channel.shutdownOutput();
-        connection.getShard().getLoop().scheduleMs(TIMEOUT_MS, () -> completion.complete(null));
+        loop.scheduleMs(TIMEOUT_MS, () -> {
+            var _ = channel.close();
+        });
+        resumeListener.run();
     }
 }

@@ -3,14 +3,22 @@ package io.runflat.kafka.connection;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.kafka.protocol.ClientSoftware;
+import io.runflat.replication.ClientActivity;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * Makes a client refresh its metadata, by closing its connection between two requests. An unresponsive broker closes no
- * socket, so its clients otherwise learn of its successors only after their request timeout. Owned by the connection's
+ * socket, so its clients otherwise learn of its successors only after their request timeout. A client whose batches are
+ * forwarded gets no error, and would learn of their leader only at its periodic refresh. Owned by the connection's
  * loop.
  */
-final class MetadataRefreshTrigger {
+public final class MetadataRefreshTrigger {
+    /** After the first response with {@link #THROTTLE_TIME_MS}, the requests in transit arrive within this time. */
+    private static final int TRANSIT_TIME_MS = 100;
+
+    /** Keeps the client of a forwarded batch from sending until it has seen the close. */
+    public static final int THROTTLE_TIME_MS = 2 * TRANSIT_TIME_MS;
+
     /**
      * A client that lost its connections to all healthy brokers at once would send the refresh to the unresponsive one.
      */
@@ -22,11 +30,14 @@ final class MetadataRefreshTrigger {
     private final ClientConnection connection;
     private final ResponseQueue responses;
     private final EventLoop loop;
+    private final LingeringClose lingeringClose;
+    private boolean hasThrottled;
     private boolean hasFetched;
     private boolean hasProduced;
     private boolean closing;
 
-    MetadataRefreshTrigger(ClientConnection connection, ResponseQueue responses) {
+    MetadataRefreshTrigger(ClientConnection connection, ResponseQueue responses, LingeringClose lingeringClose) {
+        this.lingeringClose = lingeringClose;
         this.connection = connection;
         this.responses = responses;
         this.loop = connection.getShard().getLoop();
@@ -41,9 +52,41 @@ final class MetadataRefreshTrigger {
         return hasFetched;
     }
 
+    boolean hasProduced() {
+        return hasProduced;
+    }
+
     /** While this is true no request starts, so the client's retries duplicate nothing. */
     boolean isClosing() {
-        return closing;
+        return closing || lingeringClose.blocksRequests();
+    }
+
+    /**
+     * Called before a dispatch. Requests that have waited in the socket are not forwarded. Their rejections would
+     * interleave with the retries of the first ones, whereas the close fails them all at once.
+     */
+    void checkBacklog() {
+        ClientActivity activity = connection.getActivity();
+        if (activity.hasForwardedBatch() && !lingeringClose.isStarted()) {
+            long nowMs = loop.getClock().getMonotonicMs();
+            if (activity.hasReadDelaySince(nowMs - ClientActivity.MAX_READ_DELAY_MS, nowMs)) {
+                var _ = lingeringClose.start(true);
+            }
+        }
+    }
+
+    void onResponseSent() {
+        boolean hasForwardedBatch = connection.getActivity().hasForwardedBatch();
+        if (hasForwardedBatch || lingeringClose.isStarted()) {
+            lingeringClose.recordResponse();
+        }
+        if (hasForwardedBatch && !hasThrottled) {
+            hasThrottled = true;
+            loop.scheduleMs(TRANSIT_TIME_MS, () -> {
+                CodeProbes.recordHit("kafka.forwarded_producer_closed");
+                var _ = lingeringClose.start(true);
+            });
+        }
     }
 
     /** {@code randomValue} selects the connection's delay. */

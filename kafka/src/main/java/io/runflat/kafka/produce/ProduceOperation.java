@@ -3,6 +3,7 @@ package io.runflat.kafka.produce;
 import io.runflat.common.Clock;
 import io.runflat.common.PartitionId;
 import io.runflat.kafka.connection.InFlightRequest;
+import io.runflat.kafka.connection.MetadataRefreshTrigger;
 import io.runflat.kafka.connection.RequestMetrics;
 import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.kafka.memory.HeldBatchMemory;
@@ -12,6 +13,8 @@ import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.protocol.LeaderHint;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.kafka.record.InvalidRecords;
+import io.runflat.replication.ClientActivity;
+import io.runflat.replication.ForwardingPolicy;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shards;
 import java.util.List;
@@ -92,7 +95,8 @@ final class ProduceOperation {
                 arrivalTimeMs,
                 data.timeoutMs(),
                 shards.getImage().version(),
-                software.reversesRetries());
+                software.reversesRetries(),
+                getForwardingPolicy());
         response.setThrottleTimeMs(request.chargeProduceQuota());
     }
 
@@ -228,7 +232,11 @@ final class ProduceOperation {
             return;
         }
         Errors error = lastError;
-        if (error != null) {
+        ClientActivity activity = request.getConnection().getActivity();
+        if (activity.hasForwardedBatch()) {
+            response.setThrottleTimeMs(Math.max(response.throttleTimeMs(), MetadataRefreshTrigger.THROTTLE_TIME_MS));
+        }
+        if (error != null && !activity.isOutputClosed()) {
             request.setWriteListener(() -> timing.setResponseTimeMs(getClock().getMonotonicMs()));
         }
         if (acks != 0) {
@@ -238,6 +246,16 @@ final class ProduceOperation {
         } else {
             request.closeConnection("Produce with acks=0 failed with " + error);
         }
+    }
+
+    private ForwardingPolicy getForwardingPolicy() {
+        if (acks == 0) {
+            return ForwardingPolicy.NEVER;
+        }
+        return switch (software) {
+            case JAVA, KAFKA_PYTHON, LIBRDKAFKA -> ForwardingPolicy.ALWAYS;
+            case KAFKAJS, OTHER -> ForwardingPolicy.AFTER_HANDOVER;
+        };
     }
 
     private synchronized void addEndpoint(BrokerAddress broker) {

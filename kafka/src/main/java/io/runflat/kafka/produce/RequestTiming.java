@@ -2,6 +2,7 @@ package io.runflat.kafka.produce;
 
 import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.ClientActivity;
+import io.runflat.replication.ForwardingPolicy;
 import io.runflat.replication.RejectionHistory;
 
 /**
@@ -13,6 +14,7 @@ final class RequestTiming {
     private final int clientTimeoutMs;
     private final long metadataVersion;
     private final boolean reversesRetries;
+    private final ForwardingPolicy forwarding;
     private volatile long responseTimeMs = Long.MAX_VALUE;
 
     RequestTiming(
@@ -20,7 +22,9 @@ final class RequestTiming {
             long arrivalTimeMs,
             int clientTimeoutMs,
             long metadataVersion,
-            boolean reversesRetries) {
+            boolean reversesRetries,
+            ForwardingPolicy forwarding) {
+        this.forwarding = forwarding;
         this.client = client;
         this.arrivalTimeMs = arrivalTimeMs;
         this.clientTimeoutMs = clientTimeoutMs;
@@ -49,6 +53,7 @@ final class RequestTiming {
                 clientTimeoutMs,
                 metadataVersion,
                 this::getResponseTimeMs,
-                reversesRetries);
+                reversesRetries,
+                forwarding);
     }
 }

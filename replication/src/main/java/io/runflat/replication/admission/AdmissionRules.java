@@ -14,7 +14,6 @@ import io.runflat.replication.admission.Decision.Redirect;
 import io.runflat.replication.admission.Decision.Reject;
 import io.runflat.replication.admission.Decision.Wait;
 import io.runflat.replication.leader.Leader;
-import io.runflat.replication.protocol.AwaitedRetry;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.Ticker;
 import io.runflat.storage.PartitionLog;
@@ -77,16 +76,16 @@ public final class AdmissionRules {
     }
 
     Decision decideBatch(IncomingBatch batch, @Nullable Leader leader, WaitingBatches earlier) {
-        Decision forwardingDecision = leader == null ? null : checkForwarding(batch, leader);
+        Decision forwardingDecision = checkForwarding(batch, leader);
         if (forwardingDecision != null) {
             return forwardingDecision;
         }
-        if ((leader == null || !batch.isForwardable()) && batch.overtakesRetry()) {
+        if (leader != null && !batch.reversesRetries() && batch.overtakesRetry()) {
             CodeProbes.recordHit("replication.pipelined_batch_refused");
-            return leader == null ? NOT_LEADER : new Reject(PartitionError.EARLIER_BATCH_REJECTED);
+            return new Reject(PartitionError.EARLIER_BATCH_REJECTED);
         }
         if (leader == null) {
-            return isLeadershipExpected.getAsBoolean() && canWait(batch, SHORT_WAIT_MS)
+            return isLeadershipExpected.getAsBoolean() && !batch.overtakesRetry() && canWait(batch, SHORT_WAIT_MS)
                     ? Wait.ELECTION
                     : new Redirect();
         }
@@ -127,37 +126,35 @@ public final class AdmissionRules {
         return batch.identity.isIdempotent() && !log.getProducerHistory().containsProducer(batch.identity.producerId());
     }
 
-    /** Returns null unless the batch is an awaited retry, or is a forwarded batch that must not be appended. */
-    private @Nullable Decision checkForwarding(IncomingBatch batch, Leader leader) {
-        int skippedCount = 0;
-        if (batch.callback instanceof ForwardedAppend forwarded) {
-            skippedCount = forwarded.getIdenticalCount();
-            if (forwarded.isOutdated(leader.getEpoch(), replica.getShard().getAclVersion())
-                    || races.mayFollowRetry(batch)
-                    || !replica.getAwaitedRetries().hasCapacity()) {
-                return NOT_LEADER;
-            }
-            if (batch.wasAppended && isInLog(batch)) {
-                CodeProbes.recordHit("replication.forwarded_batch_in_log");
-                return new Duplicate(
-                        leader,
-                        RecordBatches.getBaseOffset(batch.source, batch.index),
-                        Decision.readLogAppendTime(batch.source, batch.index));
-            }
-            if (batch.wasAppended && RecordBatches.getBaseOffset(batch.source, batch.index) < log.getStartOffset()) {
-                // The epoch history no longer shows whether the batch was committed.
-                return NOT_LEADER;
-            }
-        } else if (!batch.isForwardable()) {
-            return null;
+    /** Returns null unless the batch was forwarded and cannot be appended now, or its client will get no response. */
+    private @Nullable Decision checkForwarding(IncomingBatch batch, @Nullable Leader leader) {
+        if (!(batch.callback instanceof ForwardedAppend forwarded)) {
+            // The client retries a batch that has crossed the close of its connection.
+            return batch.isForwardable()
+                            && batch.origin != null
+                            && batch.origin.client().isOutputClosed()
+                    ? new Redirect()
+                    : null;
         }
-        AwaitedRetry original = replica.getAwaitedRetries()
-                .findOriginal(batch.identity.checksum(), batch.source, batch.index, skippedCount);
-        if (original == null) {
-            return null;
+        if (replica.getInfo().leaderEpoch() < forwarded.request.leaderEpoch() && canWait(batch, SHORT_WAIT_MS)) {
+            return Wait.ELECTION;
         }
-        CodeProbes.recordHit("replication.awaited_retry");
-        return new Duplicate(leader, original.baseOffset(), original.logAppendTimeMs());
+        if (leader == null) {
+            return NOT_LEADER;
+        }
+        long formerOffset = RecordBatches.getBaseOffset(batch.source, batch.index);
+        if (batch.wasAppended && isInLog(batch)) {
+            CodeProbes.recordHit("replication.forwarded_batch_in_log");
+            return new Duplicate(leader, formerOffset, Decision.readLogAppendTime(batch.source, batch.index));
+        }
+        // Below the log start, the epoch history no longer shows whether the batch was committed.
+        boolean mayBeStored = batch.wasAppended && formerOffset < log.getStartOffset();
+        return mayBeStored
+                        || forwarded.isOutdated(
+                                leader.getEpoch(), replica.getShard().getAclVersion())
+                        || races.hasDirectBatch(batch.identity.checksum())
+                ? NOT_LEADER
+                : null;
     }
 
     /** Batches at the same leader epoch and offset are identical. */
@@ -174,7 +171,7 @@ public final class AdmissionRules {
             if (leader.isDraining()) {
                 return canWait(batch, LONG_WAIT_MS) ? Wait.ELECTION : NOT_LEADER;
             }
-            // A re-elected leader may still be forwarding an earlier batch, whose retry must be stored first.
+            // A re-elected leader may still be forwarding an earlier batch, which must be stored first.
             if (forwarder.hasOpenPredecessor(batch) && canWait(batch, LONG_WAIT_MS)) {
                 return Wait.FORWARDED_BATCHES;
             }
@@ -219,8 +216,7 @@ public final class AdmissionRules {
     }
 
     /**
-     * While the handover is deferred for the order of some producers, idempotent batches may use the memory
-     * reserve.
+     * While the handover is deferred for the order of some producers, idempotent batches may use the memory reserve.
      */
     private boolean hasMemory(IncomingBatch batch, Leader leader, WaitingBatches earlier) {
         return hasUnreservedMemory(batch, earlier)
@@ -316,7 +312,8 @@ public final class AdmissionRules {
     }
 
     private boolean canWait(IncomingBatch batch, long limitMs) {
+        long timeoutMs = batch.isForwarded() ? Math.min(batch.timeoutMs, ForwardedAppend.MAX_WAIT_MS) : batch.timeoutMs;
         return !replica.getShard().areReadsStopped()
-                && replica.getShard().getTimeMs() - batch.arrivalTimeMs < Math.min(limitMs, batch.timeoutMs);
+                && replica.getShard().getTimeMs() - batch.arrivalTimeMs < Math.min(limitMs, timeoutMs);
     }
 }

@@ -3,20 +3,20 @@ package io.runflat.replication.admission;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.RejectionHistory;
+import io.runflat.replication.RetryOrder;
 import io.runflat.replication.admission.Decision.Append;
 import io.runflat.replication.admission.Decision.Duplicate;
 import io.runflat.replication.admission.Decision.Redirect;
 import io.runflat.replication.admission.Decision.Reject;
 import io.runflat.replication.admission.Decision.Wait;
 import io.runflat.replication.leader.Leader;
-import io.runflat.replication.protocol.AwaitedRetry;
 import io.runflat.replication.state.CoalescedTask;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.Ticker;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -38,6 +38,7 @@ public final class AppendAdmission {
     /** The batches of the running pass that it has not reached. A callback's append joins them at the end. */
     private final ArrayDeque<IncomingBatch> undecided = new ArrayDeque<>(0);
 
+    private long resignationTimeMs = BatchForwarder.NEVER_LED;
     private boolean passRunning;
     private boolean passRequired;
 
@@ -61,12 +62,10 @@ public final class AppendAdmission {
     /** See {@link io.runflat.replication.Partition#append}. */
     public void submitBatch(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
         long nowMs = replica.getShard().getTimeMs();
-        IncomingBatch batch = new IncomingBatch(replica.getId(), source, index, length, timeoutMs, callback, nowMs);
-        // The retry of an appended batch is not in the retry order, and is no new batch either.
-        if (batch.findRetryOrder() != null
-                && replica.getAwaitedRetries().findOriginal(batch.identity.checksum(), source, index, 0) == null) {
-            batch.recordArrival();
-        }
+        IncomingBatch batch = new IncomingBatch(
+                replica.getId(), source, index, length, timeoutMs, callback, nowMs, forwarder.getAnnouncer());
+        adoptRetryOrder(batch);
+        batch.recordArrival();
         if (passRunning) {
             batch.copyBytes();
             undecided.add(batch);
@@ -80,6 +79,7 @@ public final class AppendAdmission {
     /** Called when a leader epoch of this replica has ended. */
     public void onLeaderResigned() {
         replica.getUnsequencedProducers().removeAll();
+        resignationTimeMs = replica.getShard().getLoop().getClock().getMonotonicMs();
     }
 
     /** Called after each event that can end a wait. */
@@ -92,6 +92,8 @@ public final class AppendAdmission {
         while (passRequired) {
             passRequired = false;
             waiting.removeAll().reversed().forEach(undecided::addFirst);
+            undecided.forEach(this::adoptRetryOrder);
+            undecided.forEach(AppendAdmission::recordHeldRetry);
             // A batch whose wait may have ended is decided again before the batches that arrived after it.
             while (!passRequired && !undecided.isEmpty()) {
                 admitBatch(undecided.remove());
@@ -100,10 +102,25 @@ public final class AppendAdmission {
         passRunning = false;
     }
 
+    private void adoptRetryOrder(IncomingBatch batch) {
+        if (batch.reversesRetries()) {
+            forwarder.getAnnouncer().getOrders().adoptOrder(batch, races::hasDirectBatch);
+        }
+    }
+
+    /** The order may have been announced after the batch's arrival. */
+    private static void recordHeldRetry(IncomingBatch batch) {
+        RetryOrder order = batch.findRetryOrder();
+        if (order != null && order.containsBatch(batch.identity.checksum())) {
+            batch.recordArrival();
+        }
+    }
+
     /** Returns false if the batch waits. */
     private boolean admitBatch(IncomingBatch batch) {
         Leader leader = findLeader.get();
         if (leader != null && batch.origin != null && !batch.identity.isIdempotent() && !batch.isForwarded()) {
+            batch.hasReachedLeader = true;
             replica.getUnsequencedProducers().recordBatch(batch.origin.client(), batch.arrivalTimeMs);
         }
         if (waiting.isBlocked(batch)) {
@@ -119,15 +136,9 @@ public final class AppendAdmission {
             case Reject(PartitionError error) ->
                 batch.rejectBatch(error, leader == null ? RejectionHistory.NO_EPOCH : leader.getEpoch());
             case Append append -> appendBatch(batch, append.leader());
-            case Duplicate duplicate -> {
-                if (batch.isForwardable()) {
-                    replica.getAwaitedRetries().removeEntry(duplicate.baseOffset());
-                    duplicate.leader().sendAwaitedRetries();
-                    races.recordActivity();
-                }
+            case Duplicate duplicate ->
                 acceptBatch(batch, duplicate.leader(), duplicate.baseOffset(), duplicate.logAppendTimeMs());
-            }
-            case Redirect _ -> forwarder.redirectBatch(batch);
+            case Redirect _ -> forwarder.redirectBatch(batch, resignationTimeMs);
         }
         return true;
     }
@@ -142,7 +153,9 @@ public final class AppendAdmission {
     }
 
     private void appendBatch(IncomingBatch batch, Leader leader) {
-        if (leader.isHandoverDeferred() && batch.identity.isIdempotent() && !rules.hasUnreservedMemory(batch, waiting)) {
+        if (leader.isHandoverDeferred()
+                && batch.identity.isIdempotent()
+                && !rules.hasUnreservedMemory(batch, waiting)) {
             replica.getStore().chargeLeaderReserve();
         }
         long logAppendTimeMs = Decision.NO_TIMESTAMP;
@@ -156,10 +169,11 @@ public final class AppendAdmission {
 
     /** The batch is in the log at {@code baseOffset}. */
     private void acceptBatch(IncomingBatch batch, Leader leader, long baseOffset, long logAppendTimeMs) {
-        if (batch.isForwarded()) {
-            awaitRetry(batch, baseOffset, logAppendTimeMs);
-            leader.sendAwaitedRetries();
-        } else if (batch.isForwardable()) {
+        if (batch.callback instanceof ForwardedAppend forwarded) {
+            forwarded.reportPosition(
+                    RecordBatches.getLeaderEpoch(batch.source, batch.index), baseOffset, logAppendTimeMs);
+            races.recordActivity();
+        } else if (batch.reversesRetries()) {
             races.recordDirectBatch(batch);
             tickTask.activate();
         }
@@ -174,45 +188,37 @@ public final class AppendAdmission {
         }
         int timeoutMs = (int)
                 (batch.arrivalTimeMs + batch.timeoutMs - replica.getShard().getTimeMs());
-        if (batch.isForwarded()) {
-            batch.onAppendComplete(PartitionError.NONE, baseOffset);
-        } else if (batch.isForwardable()) {
+        if (batch.isForwardable()) {
             leader.awaitCommit(
                     baseOffset,
                     batch.recordCount,
                     timeoutMs,
-                    (error, _) -> completeForwardable(batch, error, baseOffset, logAppendTimeMs));
+                    (error, _) -> completeForwardable(batch, error, leader.getEpoch(), baseOffset));
         } else {
             leader.awaitCommit(baseOffset, batch.recordCount, timeoutMs, batch);
         }
     }
 
-    /** After an error, the partition's leader learns where the batch is, so that its retry keeps that position. */
-    private void completeForwardable(IncomingBatch batch, PartitionError error, long baseOffset, long logAppendTimeMs) {
+    /** A batch that is uncommitted at an election goes to the next leader, which may have it already. */
+    private void completeForwardable(IncomingBatch batch, PartitionError error, int leaderEpoch, long baseOffset) {
         if (error == PartitionError.NONE) {
             batch.onAppendComplete(error, baseOffset);
             return;
         }
-        // The uncommitted batch is still in memory, also if the role has just ended.
-        replica.getLog().read(baseOffset, baseOffset + batch.recordCount, batch.length, true, (source, index, _, _) -> {
-            batch.source = source;
-            batch.index = index;
-            batch.wasAppended = true;
-        });
-        if (!batch.wasAppended) {
-            batch.onAppendComplete(error, -1);
-        } else if (replica.getInfo().leader() == replica.getShard().getBrokerId()) {
-            awaitRetry(batch, baseOffset, logAppendTimeMs);
-            batch.callback.onAppendComplete(error, -1);
-        } else {
-            forwarder.redirectBatch(batch);
+        PartitionInfo info = replica.getShard().getImage().findPartition(replica.getId());
+        if (info != null && info.leaderEpoch() != leaderEpoch) {
+            // The uncommitted batch is still in memory, although the role has just ended.
+            long endOffset = baseOffset + batch.recordCount;
+            replica.getLog().read(baseOffset, endOffset, batch.length, true, (source, index, _, _) -> {
+                batch.source = source;
+                batch.index = index;
+                batch.wasAppended = true;
+            });
         }
-    }
-
-    private void awaitRetry(IncomingBatch batch, long baseOffset, long logAppendTimeMs) {
-        ByteBuffer digest = AwaitedRetry.computeDigest(batch.source, batch.index);
-        replica.getAwaitedRetries()
-                .addEntry(new AwaitedRetry(baseOffset, logAppendTimeMs, batch.identity.checksum(), digest));
-        races.recordActivity();
+        if (batch.wasAppended) {
+            forwarder.redirectBatch(batch, resignationTimeMs);
+        } else {
+            batch.onAppendComplete(error, -1);
+        }
     }
 }

@@ -1,62 +1,73 @@
 package io.runflat.replication.admission;
 
-import io.netty.buffer.ByteBuf;
-import io.runflat.common.Clock;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.ClientActivity;
+import io.runflat.replication.ForwardingPolicy;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.RejectionHistory;
-import io.runflat.replication.protocol.ForwardingMessages.Conditions;
-import io.runflat.replication.protocol.ForwardingMessages.Request;
-import io.runflat.replication.protocol.ForwardingMessages.Response;
-import io.runflat.transport.Connection;
+import io.runflat.replication.protocol.ForwardingMessages.Append;
+import io.runflat.replication.protocol.ForwardingMessages.Result;
+import io.runflat.replication.protocol.ForwardingMessages.Status;
 
-/** Answers one forwarded batch once it is in the log. Its retry waits for the commit. */
+/** Reports the position of one forwarded batch to its forwarder, and then its commit. */
 final class ForwardedAppend implements AppendCallback {
     /** The longest time from the response to a probe until the append. */
     static final long VALIDITY_MS = 1_000;
 
-    final Request request;
+    /** Outlasts a handover, and ends within {@link #VALIDITY_MS}. */
+    static final int MAX_WAIT_MS = 600;
 
-    private final Conditions conditions;
+    final Append request;
+    private final ForwardingService service;
+    private Result position;
 
-    private final Connection connection;
-    private final RejectionHistory rejections;
-    private final Clock clock;
-    private long responseTimeMs = Long.MAX_VALUE;
-
-    ForwardedAppend(
-            Request request, Conditions conditions, Connection connection, RejectionHistory rejections, Clock clock) {
+    ForwardedAppend(Append request, ForwardingService service) {
         this.request = request;
-        this.conditions = conditions;
-        this.connection = connection;
-        this.rejections = rejections;
-        this.clock = clock;
+        this.service = service;
+        this.position = new Result(request.requestId(), Status.APPENDED);
     }
 
-    /** Returns whether the batch was delayed, was meant for another epoch, or was allowed by ACLs that have changed. */
+    /**
+     * Returns whether the batch was delayed or abandoned, was meant for another epoch, or was allowed by ACLs that have
+     * changed.
+     */
     boolean isOutdated(int leaderEpoch, long aclVersion) {
-        return clock.getMonotonicMs() - conditions.leaderTimeMs() > VALIDITY_MS
-                || conditions.leaderEpoch() != leaderEpoch
-                || conditions.metadataVersion() < aclVersion;
+        return service.getNowMs() - request.leaderTimeMs() > VALIDITY_MS
+                || service.isClosed()
+                || request.leaderEpoch() != leaderEpoch
+                || request.metadataVersion() < aclVersion;
     }
 
-    int getIdenticalCount() {
-        return conditions.identicalCount();
+    /** The batch is in the log, where it has {@code leaderEpoch} and {@code baseOffset}. */
+    void reportPosition(int leaderEpoch, long baseOffset, long logAppendTimeMs) {
+        position = new Result(request.requestId(), Status.APPENDED, leaderEpoch, baseOffset, logAppendTimeMs);
+        service.sendMessage(position);
     }
 
+    /** The forwarder keeps the order, so each batch counts as a connection of its own. */
     @Override
     public AppendOrigin getOrigin() {
         return new AppendOrigin(
-                rejections, new ClientActivity(), clock.getMonotonicMs(), 0, 0, () -> responseTimeMs, false);
+                new RejectionHistory(),
+                new ClientActivity(),
+                service.getNowMs(),
+                0,
+                0,
+                () -> Long.MAX_VALUE,
+                false,
+                ForwardingPolicy.NEVER);
     }
 
     @Override
     public void onAppendComplete(PartitionError error, long baseOffset) {
-        responseTimeMs = clock.getMonotonicMs();
-        Response response = new Response(request.requestId(), error == PartitionError.NONE);
-        ByteBuf message = connection.allocateMessage(1 + Response.SIZE);
-        connection.send(response.writeTo(message.writeBoolean(/* isProbe= */ false)));
+        long requestId = request.requestId();
+        if (error == PartitionError.NONE) {
+            service.sendMessage(new Result(
+                    requestId, Status.COMPLETED, position.leaderEpoch(), baseOffset, position.logAppendTimeMs()));
+        } else {
+            service.sendMessage(
+                    new Result(requestId, service.hasEpochEnded(request) ? Status.LEADER_CHANGED : Status.REJECTED));
+        }
     }
 }

@@ -27,12 +27,12 @@ final class ForwardingRaces {
         this.replica = replica;
     }
 
-    /** Records a forwarded batch or its retry. */
+    /** Records that a forwarded batch was accepted. */
     void recordActivity() {
         lastActivityMs = replica.getShard().getTimeMs();
     }
 
-    /** Records a forwardable batch that was accepted from its client. */
+    /** Records a batch that was accepted from a client whose retries have the same bytes. */
     void recordDirectBatch(IncomingBatch batch) {
         removeExpired();
         directBatches.add(
@@ -48,9 +48,9 @@ final class ForwardingRaces {
         return !directBatches.isEmpty();
     }
 
-    /** A checksum suffices: after a false match the forwarded batch is rejected, and its retry is stored. */
-    boolean mayFollowRetry(IncomingBatch forwarded) {
-        return directBatches.stream().anyMatch(direct -> direct.checksum == forwarded.identity.checksum());
+    /** A false match makes the leader reject a forwarded batch, whose retry is then stored. */
+    boolean hasDirectBatch(int checksum) {
+        return directBatches.stream().anyMatch(direct -> direct.checksum == checksum);
     }
 
     /**

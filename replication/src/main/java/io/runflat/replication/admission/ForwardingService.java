@@ -1,55 +1,82 @@
 package io.runflat.replication.admission;
 
 import io.netty.buffer.ByteBuf;
-import io.runflat.common.Clock;
-import io.runflat.replication.AppendCallback;
+import io.runflat.common.MalformedDataException;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.Partition;
-import io.runflat.replication.RejectionHistory;
+import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shard;
 import io.runflat.replication.protocol.ForwardingMessages;
-import io.runflat.replication.protocol.ForwardingMessages.Conditions;
-import io.runflat.replication.protocol.ForwardingMessages.Request;
+import io.runflat.replication.protocol.ForwardingMessages.Announcement;
+import io.runflat.replication.protocol.ForwardingMessages.Append;
+import io.runflat.replication.protocol.ForwardingMessages.Message;
+import io.runflat.replication.protocol.ForwardingMessages.Probe;
+import io.runflat.replication.protocol.ForwardingMessages.Result;
+import io.runflat.replication.protocol.ForwardingMessages.Status;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
+import io.runflat.transport.ProtocolVersions;
 
-/** Appends the batches of one peer's {@link BatchForwarder}. Owned by the shard's event loop. */
+/** Serves one peer's {@link ForwardingClient}. Owned by the shard's event loop. */
 public final class ForwardingService implements ConnectionListener {
-    /** Below the timeout after which the peer closes the connection. */
-    private static final int APPEND_TIMEOUT_MS = BatchForwarder.TIMEOUT_MS * 2 / 3;
-
     private final Shard shard;
-    private final Clock clock;
     private final Connection connection;
-    private final RejectionHistory rejections = new RejectionHistory();
+    private final AnnouncedOrders orders;
+    private boolean closed;
 
-    public ForwardingService(Shard shard, Connection connection) {
+    public ForwardingService(Shard shard, Connection connection, BatchForwarder forwarder) {
         this.shard = shard;
-        this.clock = shard.getLoop().getClock();
         this.connection = connection;
+        this.orders = forwarder.getAnnouncer().getOrders();
     }
 
     @Override
     public void onMessage(ByteBuf message) {
-
-        if (ForwardingMessages.readProbeFlag(message)) {
-            connection.send(connection
-                    .allocateMessage(1 + Long.BYTES)
-                    .writeBoolean(/* isProbe= */ true)
-                    .writeLong(clock.getMonotonicMs()));
+        if (connection.getProtocolVersion() < ProtocolVersions.ACKNOWLEDGED_FORWARDING) {
+            // That peer would reject a stored batch to its client, whose retry would be a second copy.
+            connection.close();
             return;
         }
-        Conditions conditions = Conditions.readFrom(message);
-        Request request = Request.readFrom(message);
-        AppendCallback callback = new ForwardedAppend(request, conditions, connection, rejections, clock);
-        int index = message.readerIndex();
-        Partition partition = shard.findPartition(request.partitionId());
-        if (partition == null) {
-            shard.redirectAppend(request.partitionId(), message, index, message.readableBytes(), callback);
-        } else {
-            partition.append(message, index, message.readableBytes(), APPEND_TIMEOUT_MS, callback);
+        switch (ForwardingMessages.readMessage(message)) {
+            case Probe _ -> sendMessage(new Probe(getNowMs()));
+            case Append request -> appendBatch(request, message);
+            case Announcement announcement -> {
+                orders.addOrder(announcement.partitionId(), announcement.checksums(), null);
+                sendMessage(new Result(announcement.requestId(), Status.COMPLETED));
+            }
+            case Result result -> throw new MalformedDataException(result + " is not a request");
         }
     }
 
     @Override
-    public void onClosed(CloseCause cause) {}
+    public void onClosed(CloseCause cause) {
+        closed = true;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    long getNowMs() {
+        return shard.getLoop().getClock().getMonotonicMs();
+    }
+
+    boolean hasEpochEnded(Append request) {
+        PartitionInfo info = shard.getImage().findPartition(request.partitionId());
+        return info != null && info.leaderEpoch() > request.leaderEpoch();
+    }
+
+    void sendMessage(Message message) {
+        connection.send(message.writeTo(connection.allocateMessage(ForwardingMessages.MAX_HEADER_SIZE)));
+    }
+
+    private void appendBatch(Append request, ByteBuf batch) {
+        ForwardedAppend callback = new ForwardedAppend(request, this);
+        Partition partition = shard.findPartition(request.partitionId());
+        if (partition == null) {
+            callback.onAppendComplete(PartitionError.NOT_LEADER_OR_FOLLOWER, -1);
+        } else {
+            partition.append(batch, batch.readerIndex(), batch.readableBytes(), request.timeoutMs(), callback);
+        }
+    }
 }

@@ -7,9 +7,11 @@ import io.runflat.common.RecordBatches;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.BatchIdentity;
+import io.runflat.replication.ForwardingPolicy;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.RejectionHistory;
 import io.runflat.replication.RetryOrder;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One append, from its arrival to its result. It records every result in the connection's {@code RejectionHistory}. */
@@ -24,6 +26,8 @@ final class IncomingBatch implements AppendCallback {
 
     /** In the shard's time. */
     final long arrivalTimeMs;
+
+    private final RetryAnnouncer announcer;
 
     /** The caller's buffer, until {@link #copyBytes}. */
     ByteBuf source;
@@ -40,6 +44,9 @@ final class IncomingBatch implements AppendCallback {
     /** Whether an earlier leader appended the batch, at the position in its header. */
     boolean wasAppended;
 
+    /** Whether a leader, on this broker or another, has held or appended the batch. */
+    boolean hasReachedLeader;
+
     /** Whether a later request of the same producer was admitted while this batch waited for its predecessor. */
     boolean delaysResponse;
 
@@ -50,7 +57,9 @@ final class IncomingBatch implements AppendCallback {
             int length,
             int timeoutMs,
             AppendCallback callback,
-            long arrivalTimeMs) {
+            long arrivalTimeMs,
+            RetryAnnouncer announcer) {
+        this.announcer = announcer;
         this.partitionId = partitionId;
         this.source = source;
         this.index = index;
@@ -76,6 +85,11 @@ final class IncomingBatch implements AppendCallback {
     }
 
     boolean isForwardable() {
+        return origin != null && origin.forwarding() != ForwardingPolicy.NEVER && !identity.isIdempotent();
+    }
+
+    /** Returns whether the batch has no sequence, and its client retries in reverse order. */
+    boolean reversesRetries() {
         return origin != null && origin.reversesRetries() && !identity.isIdempotent();
     }
 
@@ -93,7 +107,7 @@ final class IncomingBatch implements AppendCallback {
 
     @Nullable
     RetryOrder findRetryOrder() {
-        return origin != null && isForwardable() ? origin.rejections().findRetryOrder(partitionId) : null;
+        return origin != null && reversesRetries() ? origin.rejections().findRetryOrder(partitionId) : null;
     }
 
     void recordArrival() {
@@ -107,7 +121,7 @@ final class IncomingBatch implements AppendCallback {
         return origin != null && origin.rejections().overtakesRetry(partitionId, identity, origin);
     }
 
-    /** Stops using the bytes. The callback's copy stays charged, which accounts for the queue of a forwarded batch. */
+    /** Stops using the bytes. The callback's copy stays charged. */
     void recordAcceptance() {
         source = Unpooled.EMPTY_BUFFER;
         isCopied = false;
@@ -115,6 +129,7 @@ final class IncomingBatch implements AppendCallback {
         expiredSearch = null;
         if (origin != null) {
             origin.rejections().recordAcceptance(partitionId, identity);
+            announcer.getOrders().recordAcceptance(this);
         }
     }
 
@@ -129,6 +144,16 @@ final class IncomingBatch implements AppendCallback {
             origin.rejections().recordPermanentError(partitionId, identity);
         } else if (origin != null) {
             origin.rejections().recordRejection(partitionId, identity, leaderEpoch, origin);
+        }
+        order = findRetryOrder();
+        if (origin != null && order != null && order.getBatchCount() > 1) {
+            CompletableFuture<Void> delivery =
+                    announcer.announceOrder(partitionId, order.listChecksums(), origin.client());
+            if (origin.client().isOutputClosed()) {
+                // A stopping broker exits once its requests have completed.
+                announcer.runAfter(delivery, () -> callback.onAppendComplete(error, -1));
+                return;
+            }
         }
         callback.onAppendComplete(error, -1);
     }

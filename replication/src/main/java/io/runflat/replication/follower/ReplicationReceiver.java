@@ -5,13 +5,11 @@ import io.runflat.common.Endpoint;
 import io.runflat.common.LogPosition;
 import io.runflat.common.RecordStage;
 import io.runflat.metadata.ClusterImage;
-import io.runflat.replication.protocol.AwaitedRetry;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.FollowerMessages;
 import io.runflat.replication.protocol.LastRetry;
 import io.runflat.replication.protocol.LeaderMessages;
 import io.runflat.replication.protocol.Subscription;
-import io.runflat.replication.state.AwaitedRetries;
 import io.runflat.replication.state.CoalescedTask;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
@@ -25,7 +23,6 @@ import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -303,21 +300,6 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
     }
 
     @Override
-    public void onAwaitedRetry(long streamId, AwaitedRetry entry) {
-        changeRetries(streamId, retries -> retries.addEntry(entry));
-    }
-
-    @Override
-    public void onRetryRemoved(long streamId, long baseOffset) {
-        changeRetries(streamId, retries -> retries.removeEntry(baseOffset));
-    }
-
-    @Override
-    public void onRetriesCleared(long streamId) {
-        changeRetries(streamId, retries -> retries.truncateTo(0));
-    }
-
-    @Override
     public void onLastRetry(long streamId, LastRetry retry) {
         InboundStream stream = findReceivingStream(streamId);
         if (stream != null) {
@@ -326,20 +308,11 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
         }
     }
 
-    private void changeRetries(long streamId, Consumer<AwaitedRetries> change) {
-        InboundStream stream = findReceivingStream(streamId);
-        if (stream != null) {
-            change.accept(stream.getReplica().getAwaitedRetries());
-        }
-    }
-
     @Override
     public void onDiverged(long streamId, LogPosition epochEnd) {
         InboundStream stream = streams.remove(streamId);
         if (stream != null) {
             stream.getFollower().onDiverged(epochEnd);
-            ReplicaState replica = stream.getReplica();
-            replica.getAwaitedRetries().truncateTo(replica.getLog().getEndOffset());
         }
     }
 

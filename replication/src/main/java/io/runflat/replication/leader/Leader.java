@@ -68,7 +68,6 @@ public final class Leader implements OutboundStream.Listener {
         this.tickTask = shard.getTicker().createTask(this::onTick);
         replicaSet.applyInfo(replica.getInfo(), shard.getTimeMs());
         this.self = Objects.requireNonNull(replicaSet.findReplica(shard.getBrokerId()), "The leader is not a replica");
-        replica.getAwaitedRetries().truncateTo(log.getEndOffset());
         replica.getLastRetries().startLeaderEpoch(epoch, log.getEpochHistory()::findEpochEnd);
         // The time distinguishes two copies of one directory.
         log.appendEpochMarker(
@@ -159,11 +158,6 @@ public final class Leader implements OutboundStream.Listener {
         }
         streams.scheduleSend(length);
         return baseOffset;
-    }
-
-    /** Sends a change of {@link ReplicaState#getAwaitedRetries} that no batch would carry. */
-    public void sendAwaitedRetries() {
-        streams.scheduleSend(0);
     }
 
     /** Completes {@code callback} once the batch at {@code baseOffset} is committed, or with a retriable error. */

@@ -42,7 +42,6 @@ final class OutboundStream implements ReplicationSender.Stream {
     private final ReplicaProgress follower;
     private final PartitionLog log;
     private final long id;
-    private final AwaitedRetrySender retrySender;
     private final LastRetrySender lastRetrySender;
 
     @SuppressWarnings("UnnecessaryLambda") // The set of response listeners needs one identity per stream.
@@ -82,7 +81,6 @@ final class OutboundStream implements ReplicationSender.Stream {
         this.sender = sender;
         this.follower = follower;
         this.log = replica.getLog();
-        this.retrySender = new AwaitedRetrySender(replica.getAwaitedRetries());
         this.lastRetrySender = new LastRetrySender(replica.getLastRetries());
         this.id = subscription.streamId();
         this.sentEpoch = subscription.end().epoch();
@@ -221,7 +219,6 @@ final class OutboundStream implements ReplicationSender.Stream {
                 LeaderMessages.writeCompactionOffsets(message, id, ranges.getPurgeOffset(), ranges.getCleanOffset());
             }
         }
-        retrySender.writeChanges(message, id);
         lastRetrySender.writeChanges(message, id, replica.getShard().getTimeMs());
         if (confirmationDue) {
             confirmationDue = false;

@@ -21,6 +21,11 @@ final class Fields {
         }
     }
 
+    static void skipBytes(ByteBuf message, int byteCount) {
+        requireBytes(message, byteCount);
+        message.skipBytes(byteCount);
+    }
+
     static ByteBuf writeEntryHeader(ByteBuf message, byte type, long streamId) {
         return message.writeByte(type).writeLong(streamId);
     }

@@ -4,14 +4,25 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
+import io.runflat.common.WireTag;
+import io.runflat.common.codec.EnumTags;
+import io.runflat.replication.RetryOrder;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * The messages with which a broker passes a client's batch to the partition's leader.
- *
- * <p>Each message starts with a boolean that says whether it is a probe or its response. The response has the leader's
- * monotonic time, which the following requests return in their {@link Conditions}.
+ * The messages with which a broker passes a client's batches, or the order of their retries, to a peer. Each starts
+ * with its type. They need {@link io.runflat.transport.ProtocolVersions#ACKNOWLEDGED_FORWARDING}.
  */
 public final class ForwardingMessages {
+    /** Exceeds the size of every message, without a batch. */
+    public static final int MAX_HEADER_SIZE = 128;
+
+    private static final byte PROBE = 70;
+    private static final byte APPEND = 71;
+    private static final byte ANNOUNCEMENT = 72;
+    private static final byte RESULT = 73;
+    private static final EnumTags<Status> STATUS_TAGS = new EnumTags<>(Status.class);
 
     private ForwardingMessages() {}
 
@@ -19,82 +30,155 @@ public final class ForwardingMessages {
         return "forwarding/" + shardIndex;
     }
 
-    /** Reads the start of a message. */
-    public static boolean readProbeFlag(ByteBuf message) {
-
+    /** Leaves {@code message} positioned at the batch of an {@link Append}. */
+    public static Message readMessage(ByteBuf message) {
         Fields.requireBytes(message, Byte.BYTES);
-        return message.readBoolean();
+        byte type = message.readByte();
+        return switch (type) {
+            case PROBE -> new Probe(Fields.readLong(message));
+            case APPEND -> Append.readFrom(message);
+            case ANNOUNCEMENT -> Announcement.readFrom(message);
+            case RESULT -> Result.readFrom(message);
+            default -> throw new MalformedDataException("Unknown forwarding message type " + type);
+        };
     }
 
-    public static long readLeaderTimeMs(ByteBuf message) {
-        return Fields.readLong(message);
+    public sealed interface Message {
+        ByteBuf writeTo(ByteBuf message);
+    }
+
+    /** The peer answers with its own monotonic {@code timeMs}. */
+    public record Probe(long timeMs) implements Message {
+        @Override
+        public ByteBuf writeTo(ByteBuf message) {
+            return message.writeByte(PROBE).writeLong(timeMs);
+        }
     }
 
     /**
-     * Precedes a request. The leader rejects a batch for which the time, the epoch or the version is outdated.
+     * One batch without a producer ID follows. The leader rejects it if the time, the epoch or the version is outdated.
      *
      * @param leaderTimeMs from the response to a recent probe
      * @param metadataVersion the ACLs that allowed the batch are at least as new as this version
-     * @param identicalCount how many pending batches of the same client connection have the same checksum; this one is
-     *     no retry of those
-     */
-    public record Conditions(long leaderTimeMs, int leaderEpoch, long metadataVersion, int identicalCount) {
-        public static final int SIZE = 2 * Long.BYTES + 2 * Integer.BYTES;
-
-        public static Conditions readFrom(ByteBuf message) {
-            Fields.requireBytes(message, SIZE);
-            return new Conditions(message.readLong(), message.readInt(), message.readLong(), message.readInt());
-        }
-
-        public void writeTo(ByteBuf message) {
-            message.writeLong(leaderTimeMs)
-                    .writeInt(leaderEpoch)
-                    .writeLong(metadataVersion)
-                    .writeInt(identicalCount);
-        }
-    }
-
-    /**
-     * One batch without a producer ID follows.
-     *
      * @param clientChecksum the batch's checksum before it got a LogAppendTime
-     * @param wasAppended whether the sender has appended it as leader, at the epoch and offset in its header
+     * @param timeoutMs how long the leader waits for the commit
+     * @param wasAppended whether an earlier leader has appended it, at the epoch and offset in its header
      */
-    public record Request(long requestId, PartitionId partitionId, int clientChecksum, boolean wasAppended) {
-        public static final int SIZE = Long.BYTES + Fields.PARTITION_ID_SIZE + Integer.BYTES + Byte.BYTES;
+    public record Append(
+            long requestId,
+            PartitionId partitionId,
+            long leaderTimeMs,
+            long metadataVersion,
+            int leaderEpoch,
+            int clientChecksum,
+            int timeoutMs,
+            boolean wasAppended)
+            implements Message {
+        private static final int SIZE = 3 * Long.BYTES + Fields.PARTITION_ID_SIZE + 3 * Integer.BYTES + Byte.BYTES;
 
-        /** Leaves {@code message} positioned at the batch. */
-        public static Request readFrom(ByteBuf message) {
+        private static Append readFrom(ByteBuf message) {
             Fields.requireBytes(message, SIZE);
-            Request request = new Request(
-                    message.readLong(), Fields.readPartitionId(message), message.readInt(), message.readBoolean());
+            Append append = new Append(
+                    message.readLong(),
+                    Fields.readPartitionId(message),
+                    message.readLong(),
+                    message.readLong(),
+                    message.readInt(),
+                    message.readInt(),
+                    message.readInt(),
+                    message.readBoolean());
             int index = message.readerIndex();
             if (!RecordBatches.isValid(message, index, message.writerIndex())
                     || RecordBatches.getSize(message, index) != message.readableBytes()
                     || RecordBatches.isPlaceholder(message, index)
                     || RecordBatches.getProducerId(message, index) != RecordBatches.NO_PRODUCER_ID) {
-                throw new MalformedDataException(request + " does not carry one valid batch without a producer ID");
+                throw new MalformedDataException(append + " does not carry one valid batch without a producer ID");
             }
-            return request;
+            return append;
         }
 
+        @Override
         public ByteBuf writeTo(ByteBuf message) {
-            Fields.writePartitionId(message.writeLong(requestId), partitionId);
-            return message.writeInt(clientChecksum).writeBoolean(wasAppended);
+            Fields.writePartitionId(message.writeByte(APPEND).writeLong(requestId), partitionId);
+            return message.writeLong(leaderTimeMs)
+                    .writeLong(metadataVersion)
+                    .writeInt(leaderEpoch)
+                    .writeInt(clientChecksum)
+                    .writeInt(timeoutMs)
+                    .writeBoolean(wasAppended);
         }
     }
 
-    /** An accepted batch is in the leader's log, but may be uncommitted. Responses may arrive in any order. */
-    public record Response(long requestId, boolean accepted) {
-        public static final int SIZE = Long.BYTES + Byte.BYTES;
-
-        public static Response readFrom(ByteBuf message) {
-            Fields.requireBytes(message, SIZE);
-            return new Response(message.readLong(), message.readBoolean());
+    /** The {@code checksums} of one connection's rejected batches, in their original order. */
+    public record Announcement(long requestId, PartitionId partitionId, List<Integer> checksums) implements Message {
+        private static Announcement readFrom(ByteBuf message) {
+            long requestId = Fields.readLong(message);
+            PartitionId partitionId = Fields.readPartitionId(message);
+            List<Integer> checksums = new ArrayList<>();
+            while (message.isReadable()) {
+                Fields.requireBytes(message, Integer.BYTES);
+                int checksum = message.readInt();
+                if (checksums.contains(checksum) || checksums.size() == RetryOrder.MAX_BATCH_COUNT) {
+                    throw new MalformedDataException("The retry order of " + partitionId + " must have at most "
+                            + RetryOrder.MAX_BATCH_COUNT + " checksums, all distinct");
+                }
+                checksums.add(checksum);
+            }
+            return new Announcement(requestId, partitionId, List.copyOf(checksums));
         }
 
+        @Override
         public ByteBuf writeTo(ByteBuf message) {
-            return message.writeLong(requestId).writeBoolean(accepted);
+            Fields.writePartitionId(message.writeByte(ANNOUNCEMENT).writeLong(requestId), partitionId);
+            checksums.forEach(message::writeInt);
+            return message;
+        }
+    }
+
+    public enum Status {
+        /** The batch is in the leader's log. Another result follows. */
+        @WireTag(70)
+        APPENDED,
+        /** The batch is committed, or the announcement is recorded. */
+        @WireTag(71)
+        COMPLETED,
+        /** The request's leader epoch has ended. */
+        @WireTag(72)
+        LEADER_CHANGED,
+        @WireTag(73)
+        REJECTED
+    }
+
+    /**
+     * Results of different requests may arrive in any order. The fields after {@code status} describe the stored batch,
+     * and are -1 if they do not apply.
+     */
+    public record Result(long requestId, Status status, int leaderEpoch, long baseOffset, long logAppendTimeMs)
+            implements Message {
+        private static final int SIZE = 3 * Long.BYTES + Byte.BYTES + Integer.BYTES;
+
+        public Result(long requestId, Status status) {
+            this(requestId, status, -1, -1, -1);
+        }
+
+        private static Result readFrom(ByteBuf message) {
+            Fields.requireBytes(message, SIZE);
+            return new Result(
+                    message.readLong(),
+                    STATUS_TAGS.getConstant(message.readByte()),
+                    message.readInt(),
+                    message.readLong(),
+                    message.readLong());
+        }
+
+        @Override
+        public ByteBuf writeTo(ByteBuf message) {
+            return message.writeByte(RESULT)
+                    .writeLong(requestId)
+                    .writeByte(STATUS_TAGS.getTag(status))
+                    .writeInt(leaderEpoch)
+                    .writeLong(baseOffset)
+                    .writeLong(logAppendTimeMs);
         }
     }
 }

@@ -25,6 +25,8 @@ public final class LeaderMessages {
     private static final byte SKIP = 7;
     private static final byte COMPACTION_OFFSETS = 8;
     private static final byte LOST_RANGE = 9;
+    // A leader with protocol version 3 sends the next three types, which are skipped.
+    private static final int AWAITED_RETRY_SIZE = 52;
     private static final byte AWAITED_RETRY = 20;
     private static final byte RETRY_REMOVED = 21;
     private static final byte RETRIES_CLEARED = 22;
@@ -74,14 +76,6 @@ public final class LeaderMessages {
          * above the leader's {@code cleanOffset}.
          */
         void onCompactionOffsets(long streamId, long purgeOffset, long cleanOffset);
-
-        /** Precedes the entry's batch. */
-        void onAwaitedRetry(long streamId, AwaitedRetry entry);
-
-        void onRetryRemoved(long streamId, long baseOffset);
-
-        /** Precedes a stream's first data. The leader's entries follow in the same message. */
-        void onRetriesCleared(long streamId);
 
         /** Precedes the batches that were appended after the retry. */
         void onLastRetry(long streamId, LastRetry retry);
@@ -167,18 +161,6 @@ public final class LeaderMessages {
                 .writeLong(cleanOffset);
     }
 
-    public static void writeAwaitedRetry(ByteBuf message, long streamId, AwaitedRetry entry) {
-        entry.writeTo(Fields.writeEntryHeader(message, AWAITED_RETRY, streamId));
-    }
-
-    public static void writeRetryRemoved(ByteBuf message, long streamId, long baseOffset) {
-        Fields.writeEntryHeader(message, RETRY_REMOVED, streamId).writeLong(baseOffset);
-    }
-
-    public static void writeRetriesCleared(ByteBuf message, long streamId) {
-        Fields.writeEntryHeader(message, RETRIES_CLEARED, streamId);
-    }
-
     public static void writeLastRetry(ByteBuf message, long streamId, LastRetry retry) {
         retry.writeTo(Fields.writeEntryHeader(message, LAST_RETRY, streamId));
     }
@@ -220,9 +202,9 @@ public final class LeaderMessages {
                     handler.onLogOutline(streamId, LogOutline.readFrom(message.readSlice(Fields.readLength(message))));
                 case COMPACTION_OFFSETS ->
                     handler.onCompactionOffsets(streamId, Fields.readLong(message), Fields.readLong(message));
-                case AWAITED_RETRY -> handler.onAwaitedRetry(streamId, AwaitedRetry.readFrom(message));
-                case RETRY_REMOVED -> handler.onRetryRemoved(streamId, Fields.readLong(message));
-                case RETRIES_CLEARED -> handler.onRetriesCleared(streamId);
+                case AWAITED_RETRY -> Fields.skipBytes(message, AWAITED_RETRY_SIZE);
+                case RETRY_REMOVED -> Fields.skipBytes(message, Long.BYTES);
+                case RETRIES_CLEARED -> {}
                 case LAST_RETRY -> handler.onLastRetry(streamId, LastRetry.readFrom(message));
                 case CONFIRMATION -> handler.onConfirmation(streamId, Fields.readLong(message));
                 case DIVERGED -> handler.onDiverged(streamId, Fields.readPosition(message));

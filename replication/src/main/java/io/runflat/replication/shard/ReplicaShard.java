@@ -93,7 +93,9 @@ final class ReplicaShard implements Shard {
         this.positionReporter = new PositionReporter(context, controller, replicas, logs, index, shardCount);
         EventLoop loop = context.getLoop();
         transport.registerService(
-                ForwardingMessages.getServiceName(index), loop, connection -> new ForwardingService(this, connection));
+                ForwardingMessages.getServiceName(index),
+                loop,
+                connection -> new ForwardingService(this, connection, forwarder));
         this.pendingChanges = new SlicedWork(loop, SLICE_REPLICA_COUNT, senders::onImageApplied);
         for (ConnectionKind kind : ConnectionKind.values()) {
             transport.registerService(

@@ -25,7 +25,6 @@ public final class ReplicaState {
     private final DataDirectory directory;
     private final LogStore store;
     private final PartitionLog log;
-    private final AwaitedRetries awaitedRetries;
     private final LastRetries lastRetries = new LastRetries();
     private final UnsequencedProducers unsequencedProducers = new UnsequencedProducers();
     private TopicInfo topic;
@@ -47,7 +46,6 @@ public final class ReplicaState {
         this.directory = directory;
         this.store = store;
         this.log = log;
-        this.awaitedRetries = new AwaitedRetries(shard);
         this.topic = topic;
         this.info = topic.partitions().get(log.getPartitionId().index());
     }
@@ -84,10 +82,6 @@ public final class ReplicaState {
 
     public PartitionLog getLog() {
         return log;
-    }
-
-    public AwaitedRetries getAwaitedRetries() {
-        return awaitedRetries;
     }
 
     public LastRetries getLastRetries() {

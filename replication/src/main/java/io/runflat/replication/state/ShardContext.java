@@ -34,9 +34,6 @@ public final class ShardContext {
     private long followerDelayNanos;
     private long aclVersion;
 
-    /** The sum over the shard's {@link AwaitedRetries}. */
-    int awaitedRetryCount;
-
     private volatile long leaseExpiryNanos;
 
     /** The longest duration of a lease. One thread writes it. */

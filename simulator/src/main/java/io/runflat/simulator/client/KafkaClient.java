@@ -22,6 +22,7 @@ public final class KafkaClient {
     private final RandomGenerator random;
     private final int requestTimeoutMs;
     private final Map<Integer, KafkaConnection> connections = new TreeMap<>();
+    private final Map<Integer, Long> throttleEndTimesMs = new TreeMap<>();
     private final List<Integer> bootstrapBrokerIds;
     private List<Integer> knownBrokerIds;
     private Runnable readyListener = () -> {};
@@ -67,11 +68,20 @@ public final class KafkaClient {
     }
 
     /**
-     * Returns whether the broker has answered ApiVersions on the open connection, and opens one if there is none. The
-     * stock producers take no batch from their queues before that.
+     * Returns whether the broker has answered ApiVersions on the open connection and its throttle time has passed, and
+     * opens a connection if there is none. The stock producers take no batch from their queues before that.
      */
     public boolean requireReadyConnection(int brokerId) {
-        return connections.computeIfAbsent(brokerId, this::openConnection).isReady();
+        return connections.computeIfAbsent(brokerId, this::openConnection).isReady()
+                && cluster.getScheduler().getNowMs() >= throttleEndTimesMs.getOrDefault(brokerId, 0L);
+    }
+
+    /** Applies a response's {@code throttle_time_ms}, which outlasts the connection. librdkafka ignores it. */
+    public void throttleBroker(int brokerId, int throttleTimeMs) {
+        if (throttleTimeMs > 0 && policy != ClientPolicy.LIBRDKAFKA) {
+            throttleEndTimesMs.merge(brokerId, cluster.getScheduler().getNowMs() + throttleTimeMs, Math::max);
+            cluster.getScheduler().scheduleMs(throttleTimeMs, readyListener);
+        }
     }
 
     public void setReadyListener(Runnable listener) {

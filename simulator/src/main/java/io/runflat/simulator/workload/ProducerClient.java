@@ -170,6 +170,9 @@ public final class ProducerClient extends SimulatedClient {
     }
 
     private void handleResponse(List<Attempt> attempts, @Nullable ProduceResponseData response) {
+        if (response != null) {
+            client.throttleBroker(attempts.getFirst().brokerId(), response.throttleTimeMs());
+        }
         for (int index = 0; index < attempts.size(); index++) {
             Attempt attempt = attempts.get(index);
             PartitionProduceResponse result = response == null
