@@ -181,7 +181,9 @@ inline damage_disk(remainder) {
 #ifdef NO_K_COPY_WAIT
 #define CAN_CONFIRM_K true
 #else
-#define CAN_CONFIRM_K (FULL_COPY_COUNT(image[self].isr) >= image[self].k)
+/* Superseding a replica needs only positions. A raise of k also needs the data. */
+#define CAN_CONFIRM_K (recovery_k < image[self].k -> FULL_COPY_COUNT(image[self].isr) >= image[self].k \
+    : COPY_COUNT(image[self].isr, HIGH_WATERMARK(OWN_EPOCH)) >= image[self].k)
 #endif
 #ifdef NO_RELEASE_WAIT
 #define CAN_RELEASE true

@@ -20,10 +20,14 @@
 
 /*
  * Whether the answers of `voters` end a recovery election. By default it also waits for each replica that is neither
- * superseded nor known to be lost. Only an undetected rollback needs that wait, so the other checks assume a configured
- * timeout, which may expire at any time and allows more elections.
+ * superseded nor known to be lost, also if its directory has failed. Only an undetected rollback needs that wait, so the
+ * other checks assume a configured timeout, which may expire at any time and allows more elections.
  */
-#if defined(UNDETECTED_ROLLBACK) && !defined(NO_RECOVERY_WAIT)
+#if defined(NO_FAILED_DIRECTORY_WAIT)
+/* Broker 1 reports its directory as failed. */
+#define IS_QUORUM(voters) \
+    (SIZE((voters) & intact) >= RECOVERY_QUORUM && CONTAINS((voters) | BIT(1), intact & ~superseded))
+#elif defined(UNDETECTED_ROLLBACK) && !defined(NO_RECOVERY_WAIT)
 #define IS_QUORUM(voters) (SIZE((voters) & intact) >= RECOVERY_QUORUM && CONTAINS(voters, intact & ~superseded))
 #elif defined(NO_WHOLE_SLOT_ANSWER)
 #define IS_QUORUM(voters) (SLOT_COUNT((voters) & intact) >= RECOVERY_QUORUM)

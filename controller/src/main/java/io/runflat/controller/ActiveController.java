@@ -397,6 +397,7 @@ final class ActiveController {
                 config.placementWidth(),
                 writer.getMatchIndexes(),
                 findStalledPartitions(),
-                findSearchAwaitedBrokers());
+                findSearchAwaitedBrokers(),
+                recoveries.describeElections());
     }
 }

@@ -1,6 +1,7 @@
 package io.runflat.controller;
 
 import io.runflat.common.Clock;
+import io.runflat.control.log.MetadataHistory;
 import io.runflat.control.log.MetadataWriter;
 import io.runflat.control.log.VersionStamp;
 import io.runflat.control.protocol.Heartbeat;
@@ -33,6 +34,23 @@ final class BrokerHistories {
         return heartbeat.knownVersion() > writer.getAppendedVersion()
                 || (heartbeat.history() != null
                         && !heartbeat.history().stamps().stream().allMatch(writer::containsStamp));
+    }
+
+    /**
+     * Returns whether the sender of {@code heartbeat} has a version that {@code history} cannot verify, and that its
+     * operator has not accepted. A broker of release 0.3.0 has no such setting, and is accepted by its version alone.
+     */
+    static boolean needsAcceptance(Heartbeat heartbeat, MetadataHistory history) {
+        Heartbeat.BrokerHistory reported = heartbeat.history();
+        Long acceptedVersion = reported == null ? null : reported.acceptedVersion();
+        return reported != null
+                && acceptedVersion != null
+                && reported.stamps().stream()
+                        .anyMatch(stamp -> stamp.version() > acceptedVersion && !history.canVerify(stamp));
+    }
+
+    long getHighestVersion() {
+        return highestVersion;
     }
 
     void addHeartbeat(Heartbeat heartbeat) {

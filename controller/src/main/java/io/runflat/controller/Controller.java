@@ -179,7 +179,12 @@ public final class Controller {
         if (heartbeat.broker() != null && acceptedLossVersion > 0 && heartbeat.knownVersion() <= acceptedLossVersion) {
             return HistoryRejection.RESTART_REQUIRED;
         }
-        return BrokerHistories.hasMissingEntries(heartbeat, writer) ? HistoryRejection.MISSING_ENTRIES : null;
+        if (BrokerHistories.hasMissingEntries(heartbeat, writer)) {
+            return HistoryRejection.MISSING_ENTRIES;
+        }
+        return BrokerHistories.needsAcceptance(heartbeat, committed.getHistory())
+                ? HistoryRejection.UNVERIFIABLE
+                : null;
     }
 
     /**
@@ -223,10 +228,7 @@ public final class Controller {
         branchId = random.nextInt(1, VersionStamp.MAX_BRANCH_ID + 1);
         LOG.info("Controller {} leads term {} at metadata version {}", config.nodeId(), term, committed.getVersion());
         writer = createWriter();
-        if (committed.getVersion() > 0
-                && config.acceptedLossVersion() > committed.getHistory().acceptedLossVersion()) {
-            LossAcceptance.acceptLoss(config, writer);
-        } else if (brokerHistories.findStopReason(writer) == null) {
+        if (!LossAcceptance.isPending(config, committed) && brokerHistories.findStopReason(writer) == null) {
             startActiveController(writer);
         } else {
             updateActiveController();
@@ -250,6 +252,10 @@ public final class Controller {
         if (writer.isClosed()) {
             writer = createWriter();
         }
+        if (LossAcceptance.isPending(config, committed)) {
+            acceptLoss(writer);
+            return;
+        }
         String stopReason = brokerHistories.findStopReason(writer);
         if (stopReason == null && active == null) {
             LOG.info("Controller {} resumes deciding in term {}", config.nodeId(), term);
@@ -265,6 +271,18 @@ public final class Controller {
             stopActiveController();
         }
         outdated = stopReason != null;
+        updateStatus();
+    }
+
+    private void acceptLoss(MetadataWriter currentWriter) {
+        String waitReason = LossAcceptance.findWaitReason(
+                config, Math.max(committed.getVersion(), brokerHistories.getHighestVersion()));
+        if (waitReason == null) {
+            LossAcceptance.acceptLoss(config, currentWriter, random);
+        } else if (!outdated) {
+            LOG.warn("Controller {} does not accept the loss of metadata yet: {}", config.nodeId(), waitReason);
+        }
+        outdated = waitReason != null;
         updateStatus();
     }
 

@@ -2,6 +2,7 @@ package io.runflat.controller;
 
 import io.runflat.common.Endpoint;
 import io.runflat.controller.partition.SubstituteConfig;
+import java.util.List;
 import java.util.SortedMap;
 
 /**
@@ -17,6 +18,7 @@ import java.util.SortedMap;
  * @param witnessIntervalMs how often the directories' durable sequence numbers are persisted
  * @param heapBytes the maximum heap, which limits the metadata
  * @param acceptedLossVersion the highest metadata version whose loss the operator accepts, or 0
+ * @param acceptedLossBrokerIds the brokers that may hold a log after that loss
  */
 public record ControllerConfig(
         int nodeId,
@@ -30,7 +32,8 @@ public record ControllerConfig(
         long witnessIntervalMs,
         SubstituteConfig substitutes,
         long heapBytes,
-        long acceptedLossVersion) {
+        long acceptedLossVersion,
+        List<Integer> acceptedLossBrokerIds) {
     public static final long DEFAULT_SESSION_TIMEOUT_MS = 1_500;
     public static final long UNLIMITED_RECOVERY_WAIT_MS = -1;
     public static final long DEFAULT_RECOVERY_WAIT_MS = UNLIMITED_RECOVERY_WAIT_MS;
@@ -62,18 +65,20 @@ public record ControllerConfig(
                 DEFAULT_WITNESS_INTERVAL_MS,
                 substitutes,
                 DEFAULT_HEAP_BYTES,
-                /* acceptedLossVersion= */ 0);
+                /* acceptedLossVersion= */ 0,
+                /* acceptedLossBrokerIds= */ List.of());
     }
 
     public ControllerConfig withHeapBytes(long newHeapBytes) {
-        return createCopy(newHeapBytes, acceptedLossVersion);
+        return createCopy(newHeapBytes, acceptedLossVersion, acceptedLossBrokerIds);
     }
 
-    public ControllerConfig withAcceptedLossVersion(long version) {
-        return createCopy(heapBytes, version);
+    public ControllerConfig withAcceptedLoss(long version, List<Integer> brokerIds) {
+        return createCopy(heapBytes, version, brokerIds);
     }
 
-    private ControllerConfig createCopy(long newHeapBytes, long newAcceptedLossVersion) {
+    private ControllerConfig createCopy(
+            long newHeapBytes, long newAcceptedLossVersion, List<Integer> newAcceptedLossBrokerIds) {
         return new ControllerConfig(
                 nodeId,
                 clusterId,
@@ -86,6 +91,7 @@ public record ControllerConfig(
                 witnessIntervalMs,
                 substitutes,
                 newHeapBytes,
-                newAcceptedLossVersion);
+                newAcceptedLossVersion,
+                newAcceptedLossBrokerIds);
     }
 }

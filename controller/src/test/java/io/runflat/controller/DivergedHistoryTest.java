@@ -16,12 +16,19 @@ import io.runflat.control.protocol.Heartbeat;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.testkit.fuzz.RawPeer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Controllers that continue from an old copy of their log, and brokers that have applied more. */
 class DivergedHistoryTest {
+    private static final Pattern UNVERIFIED_SETTING = Pattern.compile("accepted.unverified.metadata.version=(\\d+)");
+
     private final TestCluster cluster = new TestCluster(3);
 
     @Test
@@ -89,24 +96,67 @@ class DivergedHistoryTest {
     }
 
     @Test
-    void brokerThatWasDownDuringManyTermsRejoins() {
+    void brokerThatWasDownDuringManyTermsRejoinsWithThePrintedSetting() {
         cluster.crashBroker(1);
-        for (int count = 0; count < 1_100; count++) {
-            cluster.electController(FIRST_CONTROLLER);
-            cluster.scheduler.runForMs(1);
-            allocateProducerIds();
-        }
+        runTerms(1_100);
 
+        TestBroker broker = startRejectedBroker(1);
+        Matcher setting = UNVERIFIED_SETTING.matcher(broker.fatalErrors.getFirst());
+        assertThat(setting.find())
+                .as("%s names the setting", broker.fatalErrors)
+                .isTrue();
+        cluster.acceptedMetadataVersion = Long.parseLong(setting.group(1)) - 1;
+        startRejectedBroker(1);
+        cluster.acceptedMetadataVersion++;
         cluster.restartBroker(1);
 
         assertThat(cluster.isFenced(1)).isFalse();
     }
 
     @Test
+    void brokerRejectsRestoredControllersThatHaveRunForManyTerms() {
+        cluster.crashBroker(2);
+        TestLog backup = copyLog();
+        cluster.createPartition("newer", 1, 3);
+        long lostVersion = cluster.getImage().version();
+        List.of(1, 3).forEach(id -> cluster.getBroker(id).process.crash());
+        continueFrom(backup, lostVersion);
+        cluster.restartBroker(2);
+        runTerms(1_100);
+
+        assertThat(startRejectedBroker(1).directory.started).isFalse();
+    }
+
+    @Test
+    void settingDoesNotAcceptAVerifiablyDifferentHistory() {
+        TestLog backup = copyLog();
+        cluster.createPartition("newer", 1, 2, 3);
+        long lostVersion = cluster.getImage().version();
+        IntStream.rangeClosed(1, 3).forEach(id -> cluster.getBroker(id).process.crash());
+        continueFrom(backup, lostVersion);
+        cluster.acceptedMetadataVersion = Long.MAX_VALUE;
+
+        assertThat(startRejectedBroker(1).fatalErrors.getFirst()).contains("with entries that it lacks");
+    }
+
+    @Test
+    void brokerNeedsNoSettingIfItRanDuringManyTermsOrHasAnEmptyDirectory() {
+        cluster.restartBroker(1);
+        runTerms(1_100);
+        cluster.scheduler.runForMs(10_000);
+        assertThat(cluster.getBroker(1).hasLease()).isTrue();
+
+        cluster.restartBroker(1);
+        cluster.restartBroker(3, cluster.createDirectory());
+
+        assertThat(List.of(1, 3)).noneMatch(cluster::isFenced);
+    }
+
+    @Test
     void oneHeartbeatWithUnknownMetadataStopsDecisionsOnlyBriefly() {
         RawPeer peer = new RawPeer(cluster.scheduler, cluster.network, new Endpoint("peer", 1));
         peer.connectIfClosed(TestCluster.VOTERS.get(FIRST_CONTROLLER), ControllerServices.HEARTBEATS);
-        Heartbeat.BrokerHistory history = new Heartbeat.BrokerHistory(1, List.of(new VersionStamp(1_000, 1)));
+        Heartbeat.BrokerHistory history = new Heartbeat.BrokerHistory(1, List.of(new VersionStamp(1_000, 1)), 0L);
         peer.sendMessage(
                 ControllerServices.HEARTBEATS,
                 Heartbeat.CODEC.encode(new Heartbeat(cluster.getImage().formationId(), 1_000, null, 0, history)));
@@ -155,19 +205,42 @@ class DivergedHistoryTest {
     }
 
     @Test
-    void secondAcceptanceFromTheSameBackupRepeatsNoProducerId() {
-        long previousId = allocateProducerIds();
-        for (TestLog backup : List.of(copyLog(), copyLog())) {
-            cluster.acceptedLossVersion = cluster.getImage().version();
-            IntStream.rangeClosed(1, 3)
-                    .forEach(id -> cluster.getBroker(id).process.crash());
-            cluster.restartControllers(backup, TestCluster.CLUSTER_ID);
-            IntStream.rangeClosed(1, 3).forEach(cluster::restartBroker);
+    void acceptancesFromTheSameBackupRepeatNoProducerId() {
+        long backupId = allocateProducerIds();
+        List<Long> firstIds = new ArrayList<>(List.of(backupId));
+        for (TestLog backup : List.of(copyLog(), copyLog(), copyLog())) {
+            acceptLoss(backup, cluster.getImage().version());
 
             long producerId = allocateProducerIds();
-            assertThat(producerId).isGreaterThanOrEqualTo(previousId + 1_000);
-            previousId = producerId;
+            assertThat(producerId).isGreaterThan(backupId);
+            assertThat(firstIds).allMatch(firstId -> Math.abs(producerId - firstId) >= 1L << 32);
+            firstIds.add(producerId);
         }
+    }
+
+    @Test
+    void highestAcceptableLossCanBeFollowedByAnotherFromTheSameBackup() {
+        for (TestLog backup : List.of(copyLog(), copyLog(), copyLog())) {
+            long storedVersion = cluster.getBroker(1).lifecycle.getImage().version();
+
+            acceptLoss(backup, storedVersion + LossAcceptance.MAX_VERSION_INCREASE);
+
+            assertThat(cluster.getImage().version()).isGreaterThan(cluster.acceptedLossVersion);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2 * LossAcceptance.MAX_VERSION_INCREASE, Long.MAX_VALUE})
+    void lossFarAboveEveryReportedVersionIsNotAccepted(long lossVersion) {
+        TestLog backup = copyLog();
+        int entryCount = backup.committed.size();
+        cluster.acceptedLossVersion = lossVersion;
+        cluster.restartControllers(backup, TestCluster.CLUSTER_ID);
+        cluster.scheduler.runForMs(10_000);
+
+        assertThat(backup.committed).hasSize(entryCount);
+        assertThat(cluster.getController(FIRST_CONTROLLER).getStatus().role())
+                .isEqualTo(ControllerStatus.Role.OUTDATED);
     }
 
     @Test
@@ -183,6 +256,31 @@ class DivergedHistoryTest {
         cluster.waitUntil(() -> broker.serving.isDone() || !broker.fatalErrors.isEmpty(), 20_000);
 
         assertThat(broker.fatalErrors).singleElement().asString().contains("with entries that it lacks");
+    }
+
+    private void acceptLoss(TestLog backup, long lostVersion) {
+        cluster.acceptedLossVersion = lostVersion;
+        IntStream.rangeClosed(1, 3).forEach(id -> cluster.getBroker(id).process.crash());
+        cluster.restartControllers(backup, TestCluster.CLUSTER_ID);
+        IntStream.rangeClosed(1, 3).forEach(cluster::restartBroker);
+    }
+
+    /** Needs broker 2. */
+    private void runTerms(int termCount) {
+        for (int count = 0; count < termCount; count++) {
+            cluster.electController(FIRST_CONTROLLER);
+            cluster.scheduler.runForMs(1);
+            allocateProducerIds();
+        }
+    }
+
+    private TestBroker startRejectedBroker(int brokerId) {
+        TestBroker broker = cluster.startBroker(
+                brokerId, cluster.getBroker(brokerId).directory.createCopy());
+        cluster.waitUntil(() -> broker.serving.isDone() || !broker.fatalErrors.isEmpty(), 20_000);
+        assertThat(broker.fatalErrors).hasSize(1);
+        broker.process.crash();
+        return broker;
     }
 
     private TestLog copyLog() {

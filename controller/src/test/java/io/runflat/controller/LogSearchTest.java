@@ -2,6 +2,7 @@ package io.runflat.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
@@ -14,6 +15,7 @@ import io.runflat.control.protocol.CreatePartitionsRequest;
 import io.runflat.control.protocol.DescribeQuorumRequest;
 import io.runflat.control.protocol.ElectLeadersRequest;
 import io.runflat.control.protocol.ReportPositionsRequest;
+import io.runflat.control.protocol.UnregisterBrokerRequest;
 import io.runflat.metadata.AwaitedReplicas;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.PartitionInfo;
@@ -121,7 +123,7 @@ class LogSearchTest {
         cluster.restartBroker(2, cluster.createDirectory());
         int lostEpoch = cluster.getPartition(partitionId).leaderEpoch() + 7;
         reportLog(partitionId, 1, new LogPosition(0, 5));
-        reportLog(partitionId, 2, new LogPosition(lostEpoch, 3));
+        reportEpochMarkers(2, new LogPosition(lostEpoch, 8), 0, COMMON_MARKER, new EpochMarker(lostEpoch, 5, 8));
         completeSearch(1, 2, 3, 4);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
@@ -185,8 +187,9 @@ class LogSearchTest {
     }
 
     @Test
-    @ExpectedToFail(value = "log-search-misses-added-brokers", withExceptions = AssertionError.class)
     void electsTheLogOfALateBrokerThatNoDiskKnows() {
+        cluster.acceptedLossBrokerIds = List.of(1, 2, 3, 4, 5);
+        acceptLoss();
         reportLog(partitionId, 1, new LogPosition(0, 5));
         reportLog(partitionId, 2, new LogPosition(0, 5));
         completeSearch(1, 2, 3, 4);
@@ -196,6 +199,53 @@ class LogSearchTest {
         completeSearch(5);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(5);
+    }
+
+    @Test
+    void listedBrokerIsAwaitedAfterTheSettingsAreRemoved() {
+        cluster.acceptedLossBrokerIds = List.of(1, 2, 3, 4, 5);
+        acceptLoss();
+        cluster.acceptedLossVersion = 0;
+        cluster.acceptedLossBrokerIds = List.of();
+        cluster.restartControllers(cluster.log, TestCluster.CLUSTER_ID);
+        cluster.scheduler.runForMs(1_000);
+        reportLog(partitionId, 1, new LogPosition(0, 5));
+        completeSearch(1, 2, 3, 4);
+
+        assertThat(cluster.getPartition(partitionId).recovering()).isTrue();
+        assertThat(queryAwaitedBrokers()).containsExactly(5);
+    }
+
+    @Test
+    void listedBrokerIsNotAwaitedAfterItsUnregistration() {
+        cluster.acceptedLossBrokerIds = List.of(1, 2, 3, 4, 5);
+        acceptLoss();
+        cluster.waitUntil(cluster.startBroker(5, cluster.createDirectory()).serving::isDone, 5_000);
+        cluster.crashBroker(5);
+        cluster.scheduler.runForMs(2_000);
+        cluster.send(new UnregisterBrokerRequest(5, cluster.getBroker(5).getEpoch()));
+        cluster.scheduler.runForMs(1_000);
+        reportLog(partitionId, 1, new LogPosition(0, 5));
+        completeSearch(1, 2, 3, 4);
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(1);
+    }
+
+    /** A lost reassignment has moved the log to the directory of broker 4. */
+    @Test
+    void electsTheLogOfAFailedDirectoryAfterItRecovers() {
+        cluster.getBroker(4).directory.health = DirectoryHealth.FAILED;
+        cluster.scheduler.runForMs(1_000);
+        reportLog(partitionId, 1, new LogPosition(0, 5));
+        completeSearch(1, 2, 3, 4);
+        assertThat(queryAwaitedBrokers()).containsExactly(4);
+
+        cluster.getBroker(4).directory.health = DirectoryHealth.HEALTHY;
+        cluster.restartBroker(4);
+        reportLog(partitionId, 4, new LogPosition(0, 100));
+        completeSearch(4);
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(4);
     }
 
     @Test
@@ -309,7 +359,7 @@ class LogSearchTest {
         int highestEpoch = 5 << 20;
         reportLog(partitionId, 1, new LogPosition(highestEpoch, 0));
         reportLog(partitionId, 3, new LogPosition(1, 6_000));
-        reportLog(partitionId, 4, new LogPosition(0, 7_000));
+        reportLog(partitionId, 4, new LogPosition(0, 5_000));
         completeSearch(1, 2, 3, 4);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(3);
@@ -422,15 +472,18 @@ class LogSearchTest {
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(3);
     }
 
-    /** A forced election has discarded the records of broker 3 from offset 100 on, and broker 1 has lost its disk. */
+    /**
+     * A forced election has discarded the records of broker 3 from offset 100 on, and broker 1 has lost its disk. The
+     * replies are like those of {@link #unacknowledgedRecordOfAHigherEpochWaitsForTheOperator}.
+     */
     @Test
-    void onlyCopyOfAcknowledgedRecordsWinsOverDiscardedOnes() {
+    void discardedRecordsOfALowerEpochWaitForTheOperator() {
         reportEpochMarkers(1, LogPosition.EMPTY, 0);
         reportEpochMarkers(2, new LogPosition(3, 110), 0, COMMON_MARKER, DIVERGENT_MARKER);
         reportEpochMarkers(3, new LogPosition(0, 300), 0, COMMON_MARKER);
-        completeSearch(1, 2, 3, 4);
+        assertSearchWaitsForChoice(2, 3);
 
-        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
+        assertThat(chooseWinner(2)).contains("broker 3 may have other records at offsets 100 to 299");
     }
 
     /** Both logs have followed the search's winner, so the further record of broker 3 is uncommitted. */
@@ -458,25 +511,51 @@ class LogSearchTest {
     }
 
     @Test
-    @ExpectedToFail(value = "log-search-elects-unacknowledged-record", withExceptions = AssertionError.class)
-    void onlyAcknowledgedBatchWinsOverAnUnacknowledgedRecordOfAHigherEpoch() {
-        reportEpochMarkers(1, new LogPosition(3, 101), 0, COMMON_MARKER, DIVERGENT_MARKER);
-        reportEpochMarkers(2, new LogPosition(0, 110), 0, COMMON_MARKER);
-        reportEpochMarkers(3, new LogPosition(0, 110), 0, COMMON_MARKER);
-        completeSearch(1, 2, 3, 4);
+    void unacknowledgedRecordOfAHigherEpochWaitsForTheOperator() {
+        reportUnacknowledgedRecord();
+        assertSearchWaitsForChoice(1, 2);
 
-        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
+        assertThat(chooseWinner(2))
+                .contains("broker 1 may have other records at offsets 100 to 100")
+                .doesNotContain("broker 3 may");
+    }
+
+    /** The chosen broker crashes before it stores its epoch marker, so the discarded log is still the highest. */
+    @Test
+    void forcedElectionDoesNotRevertTheOperatorsChoice() {
+        reportUnacknowledgedRecord();
+        chooseWinner(2);
+        cluster.crashBroker(2);
+        cluster.restartBroker(2);
+        reportUnacknowledgedRecord();
+
+        assertSearchWaitsForChoice(1, 2);
+        chooseWinner(2);
     }
 
     @ParameterizedTest
     @ValueSource(longs = {100, 101})
-    void highestLogWinsIfItsFurtherRecordsMayBeAcknowledged(long followerEndOffset) {
+    void prefixOfADivergentLogIsNoChoice(long followerEndOffset) {
         reportEpochMarkers(1, new LogPosition(3, 102), 0, COMMON_MARKER, DIVERGENT_MARKER);
         reportEpochMarkers(3, new LogPosition(3, followerEndOffset), 0, COMMON_MARKER, DIVERGENT_MARKER);
         reportEpochMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER);
-        completeSearch(1, 2, 3, 4);
+        assertSearchWaitsForChoice(1, 2);
 
-        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(1);
+        chooseWinner(1);
+    }
+
+    /** Broker 2 no longer has the marker of broker 1, but broker 3 has both. */
+    @Test
+    void logThatContinuesAPrefixOfTheWinnerProvesItsPrefix() {
+        var secondMarker = new EpochMarker(1, 100, 8);
+        reportEpochMarkers(1, new LogPosition(0, 50), 0, COMMON_MARKER);
+        reportEpochMarkers(2, new LogPosition(1, 300), 100, secondMarker);
+        assertSearchWaitsForChoice(2, 1);
+
+        reportEpochMarkers(3, new LogPosition(1, 200), 0, COMMON_MARKER, secondMarker);
+        completeSearch(3);
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
     }
 
     /** The deletion may depend on the discarded records, such as a snapshot of the group log. */
@@ -510,21 +589,54 @@ class LogSearchTest {
     }
 
     @Test
-    void longerLogLosesIfItDiverges() {
+    void logsWithoutACommonMarkerWaitForTheOperator() {
         reportEpochMarkers(1, new LogPosition(3, 100), 60, new EpochMarker(1, 50, 8));
         reportEpochMarkers(2, new LogPosition(0, 200), 60, new EpochMarker(0, 0, 7));
         reportEpochMarkers(3, new LogPosition(1, 200), 60, new EpochMarker(1, 50, 9));
-        completeSearch(1, 2, 3, 4);
+        assertSearchWaitsForChoice(1, 3, 2);
 
-        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(1);
+        chooseWinner(1);
+    }
+
+    /** Brokers 2 and 3 have acknowledged offsets 100 to 109, and broker 1 has another record at offset 100. */
+    private void reportUnacknowledgedRecord() {
+        reportEpochMarkers(1, new LogPosition(3, 101), 0, COMMON_MARKER, DIVERGENT_MARKER);
+        reportEpochMarkers(2, new LogPosition(0, 110), 0, COMMON_MARKER);
+        reportEpochMarkers(3, new LogPosition(0, 110), 0, COMMON_MARKER);
+    }
+
+    private void assertSearchWaitsForChoice(Integer... brokerIds) {
+        completeSearch(1, 2, 3, 4);
+        cluster.scheduler.runForMs(RecoveryElectionTest.OBSERVATION_MS);
+        forceElection();
+
+        assertThat(cluster.getPartition(partitionId).recovering()).isTrue();
+        assertThat(cluster.send(new DescribeQuorumRequest()).elections())
+                .flatExtracting(DescribeQuorumRequest.ElectionStatus::divergentLogs)
+                .extracting(DescribeQuorumRequest.DivergentLog::brokerId)
+                .containsExactly(brokerIds);
+    }
+
+    /** Returns the description of the loss. */
+    private String chooseWinner(int brokerId) {
+        var target = new ElectLeadersRequest.Target(
+                partitionId, cluster.getPartition(partitionId).leaderEpoch(), brokerId);
+        var response = cluster.send(new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, List.of(target), false));
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(brokerId);
+        return response.results().getFirst().outcome().message();
     }
 
     private ReportPositionsRequest.Response reportEpochMarkers(
             int brokerId, LogPosition position, long logStartOffset, EpochMarker... markers) {
+        return sendReply(partitionId, brokerId, position, logStartOffset, markers);
+    }
+
+    private ReportPositionsRequest.Response sendReply(
+            PartitionId id, int brokerId, LogPosition position, long logStartOffset, EpochMarker... markers) {
         TestBroker broker = cluster.getBroker(brokerId);
         var reply = new ReportPositionsRequest.Reply(
-                partitionId,
-                cluster.getPartition(partitionId).leaderEpoch(),
+                id,
+                cluster.getPartition(id).leaderEpoch(),
                 broker.directory.id,
                 position,
                 logStartOffset,
@@ -572,8 +684,14 @@ class LogSearchTest {
         cluster.send(new CreatePartitionsRequest(List.of(extension), false));
     }
 
+    /** All records of the log are of epoch 0. */
     private void reportLog(PartitionId id, int brokerId, LogPosition position) {
-        cluster.send(cluster.createReply(id, brokerId, position));
+        sendReply(
+                id,
+                brokerId,
+                position,
+                0,
+                position.offset() == 0 ? new EpochMarker[0] : new EpochMarker[] {COMMON_MARKER});
     }
 
     private void completeSearch(int... brokerIds) {

@@ -19,7 +19,8 @@ import io.runflat.storage.OffsetRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryElectionTest {
     /** Long enough to show that no timeout ends a recovery election. */
@@ -86,19 +87,80 @@ class RecoveryElectionTest {
     }
 
     @Test
-    void endsWaitWhenAwaitedDirectoryFails() {
-        respondWithoutThirdBroker();
-        cluster.restartBroker(3);
-        cluster.scheduler.runForMs(1_000);
+    void waitsForFailedDirectoryUntilItIsReplaced() {
+        failThirdDirectory();
+        cluster.scheduler.runForMs(OBSERVATION_MS);
         assertThat(getPartition().recovering()).isTrue();
+        assertThat(findAwaitedBrokers()).containsExactly(3);
 
-        cluster.getBroker(3).directory.health = DirectoryHealth.FAILED;
-        cluster.waitUntil(() -> getPartition().leader() == 2, 1_000);
+        cluster.restartBroker(3, cluster.createDirectory());
+        cluster.waitUntil(() -> getPartition().leader() == 2, 400);
+    }
+
+    @Test
+    void forcedElectionEndsWaitForFailedDirectory() {
+        failThirdDirectory();
+
+        ElectLeadersRequest.Result result =
+                cluster.send(createForcedElection(false)).results().getFirst();
+
+        assertThat(result.outcome().message()).contains("may exist only on the unavailable brokers [3]");
+        assertThat(getPartition().leader()).isEqualTo(2);
+    }
+
+    @Test
+    void configuredTimeoutEndsWaitForFailedDirectory() {
+        configureTimeout();
+        failThirdDirectory();
+        cluster.scheduler.runForMs(TIMEOUT_MS - 2_000);
+        assertThat(getPartition().recovering()).isTrue();
+        cluster.waitUntil(() -> getPartition().leader() == 2, 2_000);
+    }
+
+    @Test
+    void doesNotWaitForFailedDirectoryOfSupersededReplica() {
+        supersedeThirdBroker();
+        failThirdDirectory();
+        assertThat(getPartition().leader()).isEqualTo(2);
+    }
+
+    /** The other directory of broker 3 has an obsolete copy. */
+    @Test
+    void replyFromAnotherDirectoryDoesNotEndWaitForUnopenedDirectory() {
+        respondWithoutThirdBroker();
+        cluster.unopenedDirectoryIndexes = List.of(0);
+        cluster.restartBroker(3, cluster.createDirectory());
+        cluster.reportPosition(partitionId, 3, 0, 1);
+        cluster.scheduler.runForMs(OBSERVATION_MS);
+
+        assertThat(getPartition().recovering()).isTrue();
+        assertThat(findAwaitedBrokers()).containsExactly(3);
+    }
+
+    @Test
+    void forcedElectionElectsTheChosenBrokerAndNamesHigherPositions() {
+        respondWithoutThirdBroker();
+
+        ElectLeadersRequest.Result result =
+                cluster.send(createChosenElection(1)).results().getFirst();
+
+        assertThat(result.outcome().message()).contains("broker 2 has the higher position (epoch 0, offset 6)");
+        assertThat(getPartition().leader()).isEqualTo(1);
+        assertThat(getPartition().directories()).endsWith(DirectoryId.REVOKED, DirectoryId.REVOKED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, -1})
+    void forcedElectionRejectsBrokerWithoutReply(int brokerId) {
+        respondWithoutThirdBroker();
+
+        assertThat(cluster.sendExpectingNoChange(createChosenElection(brokerId)).results())
+                .extracting(result -> result.outcome().error())
+                .containsExactly(ControllerError.ELIGIBLE_LEADERS_NOT_AVAILABLE);
     }
 
     /** Brokers 1 and 2 stored offset 6. Broker 1 has lost it unnoticed, and the directory of broker 2 recovers. */
     @Test
-    @ExpectedToFail(value = "seed-24225-old-disk-and-failed-directory", withExceptions = AssertionError.class)
     void electsTheOnlyCopyAfterItsDirectoryRecovers() {
         supersedeThirdBroker();
         restartAllBrokers();
@@ -390,6 +452,18 @@ class RecoveryElectionTest {
         List.of(1, 2).forEach(cluster::restartBroker);
         cluster.reportPosition(partitionId, 1, 0, 5);
         cluster.reportPosition(partitionId, 2, 0, 6);
+    }
+
+    private void failThirdDirectory() {
+        respondWithoutThirdBroker();
+        cluster.restartBroker(3);
+        cluster.getBroker(3).directory.health = DirectoryHealth.FAILED;
+        cluster.scheduler.runForMs(1_000);
+    }
+
+    private ElectLeadersRequest createChosenElection(int brokerId) {
+        var target = new ElectLeadersRequest.Target(partitionId, getPartition().leaderEpoch(), brokerId);
+        return new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, List.of(target), false);
     }
 
     private void sendReply(int brokerId, List<OffsetRange> missingRanges, boolean discardedFrame, long waitedMs) {

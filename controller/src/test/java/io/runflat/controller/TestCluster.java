@@ -60,6 +60,8 @@ final class TestCluster {
     long sessionTimeoutMs = ControllerConfig.DEFAULT_SESSION_TIMEOUT_MS;
     long recoveryWaitMs = ControllerConfig.DEFAULT_RECOVERY_WAIT_MS;
     long acceptedLossVersion;
+    List<Integer> acceptedLossBrokerIds = List.of();
+    long acceptedMetadataVersion;
     List<Integer> unopenedDirectoryIndexes = List.of();
     Map<String, String> brokerTopicDefaults;
     TestLog log = new TestLog(scheduler);
@@ -117,7 +119,7 @@ final class TestCluster {
                                     ControllerConfig.DEFAULT_PLACEMENT_WIDTH,
                                     /* autoLeaderRebalance= */ true,
                                     substituteConfig)
-                            .withAcceptedLossVersion(acceptedLossVersion),
+                            .withAcceptedLoss(acceptedLossVersion, acceptedLossBrokerIds),
                     loop,
                     new OldVersionTransport(network.createTransport(process, endpoint), oldEndpoints),
                     log.createMember(nodeId, loop),

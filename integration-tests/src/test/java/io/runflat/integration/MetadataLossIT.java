@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -229,6 +230,10 @@ class MetadataLossIT {
                 node -> cluster.getControllerIds().contains(node.id()),
                 "accepted.metadata.loss.version",
                 Long.toString(lostVersion));
+        options.setProperty(
+                node -> cluster.getControllerIds().contains(node.id()),
+                "accepted.metadata.loss.broker.ids",
+                cluster.getBrokerIds().stream().map(String::valueOf).collect(Collectors.joining(",")));
     }
 
     private static long findVersionOfRejectedBrokers(LocalCluster cluster) {

@@ -70,6 +70,49 @@ class RecoveryWaitIT {
         }
     }
 
+    /** Brokers 1 and 2 have acknowledged the last record. Broker 2 loses it unnoticed, and a disk of broker 1 fails. */
+    @Test
+    void corruptLastWalFrameLosesNoRecordWhileTheOtherCopyIsInAFailedDirectory(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+        Path disk = directory.resolve("disk0");
+        Path unmountedDisk = directory.resolve("unmounted");
+        ClusterOptions options = TestCluster.createOptions(directory, 3, 1)
+                .setProperty(node -> node.id() == 1, "log.dirs", disk.toString());
+        try (LocalCluster cluster = LocalCluster.startCluster(options)) {
+            JavaClients clients = new JavaClients(cluster.getBootstrapServers());
+            OperatorCommands commands = new OperatorCommands(directory, cluster);
+            int controllerId = cluster.getControllerIds().getFirst();
+            CheckedTopic topic = new CheckedTopic(cluster, TOPIC_NAME);
+            topic.waitUntilFullyReplicated();
+            cluster.stopNode(3);
+            clients.produceValues(TOPIC_NAME, List.of("first"), Map.of());
+            cluster.killNode(controllerId);
+            clients.produceValues(TOPIC_NAME, List.of(LAST_VALUE), Map.of("enable.idempotence", false));
+            cluster.killNodes(List.of(1, 2));
+            corruptLastFrame(cluster.getNode(2).getDataDirectory().resolve("wal"));
+            Files.move(disk, unmountedDisk);
+            Files.createFile(disk);
+            options.setProperty(node -> node.id() == 1, "log.dirs", disk + "," + directory.resolve("disk1"));
+
+            cluster.startAllNodes();
+            Thread.sleep(OBSERVATION_TIME);
+
+            assertThat(commands.runCommand(4, "cluster", "status")
+                            .get("electionWaits")
+                            .toString())
+                    .contains("failed directories of brokers [1]");
+            assertThat(cluster.readLog(2)).doesNotContain("gets a new ID");
+
+            cluster.stopNode(1);
+            Files.delete(disk);
+            Files.move(unmountedDisk, disk);
+            cluster.startNode(1);
+            topic.waitUntilFullyReplicated();
+            assertThat(clients.consumeValues(TOPIC_NAME, "reader", 2)).containsExactly("first", LAST_VALUE);
+            TestCluster.assertNoNodeHasCrashed(cluster);
+        }
+    }
+
     @Test
     void configuredTimeoutExpiresAlthoughARespondingBrokerKeepsRestarting(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param internalEndpoint where peers and controllers reach the broker's transport
  * @param heapBytes the maximum heap, which limits the broker's replicas
  * @param topicDefaults the defaults of topic settings that the broker's file sets
+ * @param acceptedMetadataVersion stored metadata versions up to this one are accepted if the controllers can no longer
+ *     verify them
  */
 public record BrokerIdentity(
         int brokerId,
@@ -20,7 +22,8 @@ public record BrokerIdentity(
         Endpoint internalEndpoint,
         int shardCount,
         @Nullable Long heapBytes,
-        @Nullable Map<String, String> topicDefaults) {
+        @Nullable Map<String, String> topicDefaults,
+        long acceptedMetadataVersion) {
     /** For a broker that reports neither its heap nor its topic defaults. */
     public BrokerIdentity(
             int brokerId,
@@ -29,6 +32,6 @@ public record BrokerIdentity(
             Map<String, Endpoint> listeners,
             Endpoint internalEndpoint,
             int shardCount) {
-        this(brokerId, clusterId, rack, listeners, internalEndpoint, shardCount, null, null);
+        this(brokerId, clusterId, rack, listeners, internalEndpoint, shardCount, null, null, 0);
     }
 }

@@ -93,8 +93,7 @@ public final class BrokerLifecycle {
         this.onFatalError = onFatalError;
         this.clusterClock = new ClusterClock(loop.getClock(), controllers.size() == 1 ? 2 : 3);
         this.directories = new BrokerDirectories(dataDirectories, loop);
-        this.verifier = new ControllerVerifier(
-                identity.clusterId(), directories, metadata, loop.getClock(), this::handleRejection);
+        this.verifier = new ControllerVerifier(identity, directories, metadata, loop.getClock(), this::handleRejection);
         this.client = new ControllerClient(controllers, loop, transport, new Member());
         this.registrar = new BrokerRegistrar(
                 identity,
@@ -256,7 +255,7 @@ public final class BrokerLifecycle {
                     getKnownVersion(),
                     status,
                     loop.getClock().getMonotonicNanos(),
-                    new Heartbeat.BrokerHistory(identity.brokerId(), verifier.getStamps()));
+                    verifier.createHistory());
         }
 
         @Override

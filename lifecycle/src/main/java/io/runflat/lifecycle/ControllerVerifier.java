@@ -5,6 +5,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.control.log.CommittedMetadata;
 import io.runflat.control.log.VersionStamp;
 import io.runflat.control.protocol.ControllerStatus;
+import io.runflat.control.protocol.Heartbeat;
 import io.runflat.storage.DataDirectory;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,7 +19,7 @@ final class ControllerVerifier {
     /** A controller that was just deposed has older metadata too, so that is reported only once it lasts. */
     private static final long REPORT_INTERVAL_MS = 5_000;
 
-    private final String clusterId;
+    private final BrokerIdentity identity;
     private final BrokerDirectories directories;
     private final Clock clock;
     private final Consumer<String> onRejection;
@@ -29,12 +30,12 @@ final class ControllerVerifier {
     private @Nullable Long nextReportMs;
 
     ControllerVerifier(
-            String clusterId,
+            BrokerIdentity identity,
             BrokerDirectories directories,
             CommittedMetadata metadata,
             Clock clock,
             Consumer<String> onRejection) {
-        this.clusterId = clusterId;
+        this.identity = identity;
         this.directories = directories;
         this.clock = clock;
         this.onRejection = onRejection;
@@ -55,10 +56,18 @@ final class ControllerVerifier {
         return Math.max(metadata.getVersion(), storedVersion);
     }
 
-    /** The versions that a controller's history must contain. */
-    List<VersionStamp> getStamps() {
-        return Stream.concat(storedStamps.stream(), Stream.of(metadata.getStamp()))
-                .toList();
+    /**
+     * Returns the versions that a controller's history must contain. Once this process has received the stored version
+     * from a controller that accepted it, that version no longer needs a retained term.
+     */
+    Heartbeat.BrokerHistory createHistory() {
+        return new Heartbeat.BrokerHistory(
+                identity.brokerId(),
+                Stream.concat(storedStamps.stream(), Stream.of(metadata.getStamp()))
+                        .toList(),
+                Math.max(
+                        identity.acceptedMetadataVersion(),
+                        metadata.getVersion() >= storedVersion ? storedVersion : 0));
     }
 
     boolean acceptController(int nodeId, ControllerStatus status) {
@@ -75,19 +84,27 @@ final class ControllerVerifier {
         }
         if (nowMs >= nextReportMs) {
             nextReportMs = nowMs + REPORT_INTERVAL_MS;
-            String reason = mismatch != null
-                    ? mismatch
-                    : "it has metadata version " + status.metadataVersion() + ", but log.dirs were written at version "
-                            + getKnownVersion()
-                            + ", with entries that it lacks; the controllers may have been restored from old disks. See docs/controller-quorum.md";
+            String reason = mismatch != null ? mismatch : describeHistoryRejection(status);
             onRejection.accept("Refusing controller " + nodeId + ": " + reason + ". No data was deleted.");
         }
         return false;
     }
 
+    private String describeHistoryRejection(ControllerStatus status) {
+        if (status.historyRejection() == ControllerStatus.HistoryRejection.UNVERIFIABLE) {
+            return "log.dirs were written at a metadata version that is too many terms old for it to verify. If no"
+                    + " controller was restored from an old disk since then, start this broker with"
+                    + " accepted.unverified.metadata.version=" + getKnownVersion() + ". See docs/controller-quorum.md";
+        }
+        return "it has metadata version " + status.metadataVersion() + ", but log.dirs were written at version "
+                + getKnownVersion()
+                + ", with entries that it lacks; the controllers may have been restored from old disks. See docs/controller-quorum.md";
+    }
+
     private @Nullable String findMismatch(ControllerStatus status) {
-        if (!status.clusterId().equals(clusterId)) {
-            return "it has cluster.id=" + status.clusterId() + ", but this broker has cluster.id=" + clusterId;
+        if (!status.clusterId().equals(identity.clusterId())) {
+            return "it has cluster.id=" + status.clusterId() + ", but this broker has cluster.id="
+                    + identity.clusterId();
         }
         DataDirectory directory = directories.findDirectoryOfOtherFormation(status.formationId());
         long ownFormationId = directory == null ? formationId : directory.getFormationId();

@@ -1,6 +1,7 @@
 package io.runflat.metadata;
 
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -13,7 +14,9 @@ public final class AwaitedReplicas {
 
     /**
      * Returns the absent replicas that may hold one of the required copies of a committed record. That excludes a
-     * superseded replica, and one whose recorded directory has failed or is not among those that its broker registered.
+     * superseded replica, and one whose recorded directory is not among those that its broker registered. A replica in
+     * a failed directory is absent even if its broker replies from another one, because the directory can return
+     * intact.
      */
     public static List<Integer> findPossibleCopies(
             PartitionInfo partition, IntFunction<@Nullable BrokerInfo> findBroker, IntPredicate isAbsent) {
@@ -23,8 +26,8 @@ public final class AwaitedReplicas {
     }
 
     /**
-     * Returns the brokers that must start for a recovery election to continue. A superseded replica is named only if no
-     * other is absent, since the election then lacks intact responses.
+     * Returns the brokers that must start, or restore a failed directory, for a recovery election to continue. A
+     * superseded replica is named only if no other is absent, since the election then lacks intact responses.
      */
     public static List<Integer> findAwaitedBrokers(PartitionInfo partition, Map<Integer, BrokerInfo> brokers) {
         if (!partition.recovering()) {
@@ -36,7 +39,10 @@ public final class AwaitedReplicas {
             return broker != null && (broker.fenced() || broker.shuttingDown());
         };
         if (partition.isSearchingLogs()) {
-            return brokers.keySet().stream().filter(isStopped::test).toList();
+            return brokers.values().stream()
+                    .filter(broker -> isStopped.test(broker.id()) || broker.hasFailedDirectory())
+                    .map(BrokerInfo::id)
+                    .toList();
         }
         List<Integer> possibleCopies = findPossibleCopies(partition, findBroker, isStopped);
         return possibleCopies.isEmpty() ? findAbsentReplicas(partition, findBroker, isStopped) : possibleCopies;
@@ -56,9 +62,11 @@ public final class AwaitedReplicas {
         return partition.replicas().stream()
                 .filter(brokerId -> {
                     BrokerInfo broker = findBroker.apply(brokerId);
+                    DirectoryId directoryId = partition.getDirectoryId(brokerId);
                     return broker != null
-                            && broker.getDirectoryHealth(partition.getDirectoryId(brokerId)) != DirectoryHealth.FAILED
-                            && isAbsent.test(brokerId);
+                            && ReplicaCondition.hasDirectory(broker, directoryId)
+                            && (broker.getDirectoryHealth(directoryId) == DirectoryHealth.FAILED
+                                    || isAbsent.test(brokerId));
                 })
                 .toList();
     }

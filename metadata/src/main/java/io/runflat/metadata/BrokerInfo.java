@@ -72,6 +72,10 @@ public record BrokerInfo(
         return !fenced && (health == DirectoryHealth.HEALTHY || health == DirectoryHealth.DEGRADED);
     }
 
+    public boolean hasFailedDirectory() {
+        return directories.stream().anyMatch(directory -> directory.health() == DirectoryHealth.FAILED);
+    }
+
     /** A directory that the broker did not register counts as failed. */
     public DirectoryHealth getDirectoryHealth(DirectoryId directoryId) {
         for (Directory directory : directories) {

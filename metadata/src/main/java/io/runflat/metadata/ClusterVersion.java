@@ -14,5 +14,8 @@ public final class ClusterVersion {
     /** The version of release 0.4.0. Each feature that it adds has a named level below. */
     public static final int LATEST = 4;
 
+    /** An operator lists the brokers of an accepted loss of metadata, and chooses among divergent logs. */
+    public static final int OPERATOR_CHOICES = 4;
+
     private ClusterVersion() {}
 }

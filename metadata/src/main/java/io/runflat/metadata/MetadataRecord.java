@@ -98,6 +98,13 @@ public sealed interface MetadataRecord {
     @WireTag(12)
     record ClusterVersionChange(int clusterVersion) implements MetadataRecord {}
 
+    /**
+     * Replaces the brokers that an operator has listed for an accepted loss of metadata, and that have not registered
+     * since. Needs {@link ClusterVersion#OPERATOR_CHOICES}.
+     */
+    @WireTag(55)
+    record ExpectedBrokers(List<Integer> brokerIds) implements MetadataRecord {}
+
     @WireTag(20)
     record AclAddition(Acl acl) implements MetadataRecord {}
 

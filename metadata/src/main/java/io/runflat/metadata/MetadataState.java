@@ -16,6 +16,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ public final class MetadataState {
     private final SecurityState security = new SecurityState();
     private MetadataRecord.Formation formation = new MetadataRecord.Formation(NO_FORMATION_ID, "");
     private BrokerOverrides overrides = BrokerOverrides.EMPTY;
+    private Set<Integer> expectedBrokerIds = new TreeSet<>();
     private int clusterVersion = ClusterVersion.INITIAL;
     private int partitionCount;
     private int initialLeaderEpoch;
@@ -53,7 +55,8 @@ public final class MetadataState {
         switch (record) {
             case MetadataRecord.Formation newFormation -> formation = newFormation;
             case MetadataRecord.ClusterVersionChange change -> clusterVersion = change.clusterVersion();
-            case MetadataRecord.Broker broker -> brokers.put(broker.info().id(), broker);
+            case MetadataRecord.Broker broker -> putBroker(broker);
+            case MetadataRecord.ExpectedBrokers expected -> expectedBrokerIds = new TreeSet<>(expected.brokerIds());
             case MetadataRecord.BrokerConfig config ->
                 overrides = overrides.replaceValues(config.brokerId(), config.values());
             case MetadataRecord.BrokerRemoval removal -> removeBroker(removal.brokerId());
@@ -69,6 +72,11 @@ public final class MetadataState {
             case MetadataRecord.Credential change -> security.setCredential(change.key(), change.credential());
             case MetadataRecord.Quota change -> security.setQuota(change.key(), change.bytesPerSecond());
         }
+    }
+
+    private void putBroker(MetadataRecord.Broker broker) {
+        brokers.put(broker.info().id(), broker);
+        expectedBrokerIds.remove(broker.info().id());
     }
 
     private void removeBroker(int brokerId) {
@@ -126,6 +134,9 @@ public final class MetadataState {
         records.add(new MetadataRecord.InitialLeaderEpoch(initialLeaderEpoch));
         records.add(new MetadataRecord.NextProducerId(nextProducerId));
         records.addAll(brokers.values());
+        if (!expectedBrokerIds.isEmpty()) {
+            records.add(new MetadataRecord.ExpectedBrokers(getExpectedBrokerIds()));
+        }
         overrides.valuesByBroker().forEach((id, values) -> records.add(new MetadataRecord.BrokerConfig(id, values)));
         records.addAll(security.createRecords());
         records.addAll(tombstones.values());
@@ -210,6 +221,11 @@ public final class MetadataState {
     /** Returns a copy in ascending order of ID. */
     public List<BrokerInfo> getBrokers() {
         return brokers.values().stream().map(MetadataRecord.Broker::info).toList();
+    }
+
+    /** See {@link MetadataRecord.ExpectedBrokers}. */
+    public List<Integer> getExpectedBrokerIds() {
+        return List.copyOf(expectedBrokerIds);
     }
 
     public MetadataRecord.@Nullable Broker findRegistration(int brokerId) {

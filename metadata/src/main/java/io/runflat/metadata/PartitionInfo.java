@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param addingReplicas the replicas that the partition did not have before the current reassignment
  * @param substitutes a slot has at most one temporary and one permanent one; null only in metadata of cluster version 1
  * @param incompleteReplicas the replicas that last reported absent ranges; null only in metadata of cluster version 1
- * @param supersededReplicas the replicas outside the ISR without which every committed record has
- *     {@code minInsyncReplicas} durable copies; null only in metadata of cluster versions 1 and 2
+ * @param supersededReplicas the replicas outside the ISR without which {@code minInsyncReplicas} replicas are durable
+ *     up to the high watermark, even if they have absent ranges; null only in metadata of cluster versions 1 and 2
  */
 public record PartitionInfo(
         List<Integer> replicas,

@@ -4,6 +4,7 @@ import static io.runflat.replication.TestRecordFilter.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
 import io.runflat.control.protocol.ControllerError;
@@ -64,6 +65,20 @@ class RetainedLogTest {
         cluster.positionReports.clear();
         cluster.scheduler.runForMs(1_000);
         assertThat(cluster.positionReports).isEmpty();
+    }
+
+    /** The controller may not know of the failure yet, and would take the missing reply for a missing log. */
+    @Test
+    void brokerWithAFailedDirectoryDoesNotCompleteALogSearch() {
+        leader.fileSystem.getFaults().failOperations((_, _) -> true);
+        leader.append(7);
+        cluster.waitUntil(() -> leader.directory.getHealth() == DirectoryHealth.FAILED);
+        cluster.forcedElectionEpoch = cluster.leaderEpoch + 2;
+        cluster.electLeader(PartitionInfo.NO_BROKER, List.of());
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(findLastReport(1).search()).isNull();
+        assertThat(findLastReport(2).search()).isNotNull();
     }
 
     @Test

@@ -107,6 +107,24 @@ class TailJoinTest {
     }
 
     @Test
+    void incompleteMemberCountsForSupersedingButNotForARaisedMinimum() {
+        admitSubstitute();
+        cluster.supersededReplicas = List.of();
+        cluster.recoveryMinInsyncReplicas = 1;
+        second.crash();
+        cluster.commitIsr(1, 4);
+        cluster.proposals.clear();
+        cluster.scheduler.runForMs(1_000);
+        assertThat(cluster.proposals).extracting(Proposal::action).doesNotContain(Action.CONFIRM_MIN_INSYNC_REPLICAS);
+
+        cluster.recoveryMinInsyncReplicas = 2;
+        cluster.commitIsr(1, 4);
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(cluster.proposals).extracting(Proposal::action).contains(Action.CONFIRM_MIN_INSYNC_REPLICAS);
+    }
+
+    @Test
     void incompleteMemberHidesAStalledDisk() {
         admitSubstitute();
         second.setDiskStalled(true);

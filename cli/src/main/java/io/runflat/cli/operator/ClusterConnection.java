@@ -10,6 +10,7 @@ import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ControllerRequest;
 import io.runflat.control.protocol.ControllerStatus;
 import io.runflat.control.protocol.DescribeQuorumRequest;
+import io.runflat.control.protocol.DescribeQuorumRequest.ElectionStatus;
 import io.runflat.control.protocol.Outcome;
 import io.runflat.lifecycle.ClusterObserver;
 import io.runflat.local.CommandException;
@@ -17,6 +18,7 @@ import io.runflat.local.Waits;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.status.BrokerStatus;
 import io.runflat.transport.Transport;
 import io.runflat.transport.netty.NettyEventLoop;
@@ -24,6 +26,7 @@ import io.runflat.transport.netty.NettyTransport;
 import io.runflat.transport.tls.InternalSecurity;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -48,6 +51,36 @@ final class ClusterConnection implements AutoCloseable {
 
         List<Integer> getSearchAwaitedBrokers() {
             return Objects.requireNonNullElse(quorum.searchAwaitedBrokers(), List.of());
+        }
+
+        /**
+         * Omits an election of another leader epoch than {@code image} has. A controller of release 0.3.0 describes
+         * none, and gets a reply from each serving replica.
+         */
+        Map<PartitionId, ElectionStatus> getElections() {
+            Map<PartitionId, ElectionStatus> elections = new HashMap<>();
+            for (ElectionStatus election : Objects.requireNonNullElseGet(quorum.elections(), this::inferElections)) {
+                PartitionInfo partition = image.findPartition(election.partitionId());
+                if (partition != null && partition.leaderEpoch() == election.leaderEpoch()) {
+                    elections.put(election.partitionId(), election);
+                }
+            }
+            return elections;
+        }
+
+        private List<ElectionStatus> inferElections() {
+            return NamedPartition.listPartitions(image).stream()
+                    .filter(NamedPartition::isOffline)
+                    .map(partition -> new ElectionStatus(
+                            partition.id(),
+                            partition.info().leaderEpoch(),
+                            partition.info().replicas().stream()
+                                    .filter(brokerId ->
+                                            !requireBroker(image, brokerId).fenced())
+                                    .toList(),
+                            List.of()))
+                    .filter(election -> !election.repliedBrokers().isEmpty())
+                    .toList();
         }
 
         /** Those that are unfenced only because the controller has granted them a session at its election. */

@@ -7,6 +7,7 @@ import io.runflat.cli.operator.ClusterConnection.Controller;
 import io.runflat.cli.operator.NamedPartition.Summary;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.PartitionId;
+import io.runflat.control.protocol.DescribeQuorumRequest.ElectionStatus;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -36,6 +36,7 @@ record ClusterReport(
         int topicCount,
         int partitionCount,
         List<Summary> offlinePartitions,
+        List<ElectionWait> electionWaits,
         List<Summary> belowMinIsrPartitions,
         List<Summary> underReplicatedPartitions,
         List<Summary> damagedPartitions,
@@ -84,14 +85,22 @@ record ClusterReport(
         }
     }
 
+    /** {@code connectionArguments} are the shell words that select the cluster in a command. */
     static ClusterReport createReport(
             String clusterId,
-            ClusterImage image,
+            ClusterConnection.ClusterState state,
             List<Controller> controllers,
             Map<Integer, BrokerStatus> statuses,
-            Set<PartitionId> stalledIds,
-            List<Integer> searchAwaitedIds) {
-        List<NamedPartition> partitions = NamedPartition.listPartitions(image, stalledIds);
+            String connectionArguments) {
+        ClusterImage image = state.image();
+        List<Integer> searchAwaitedIds = state.getSearchAwaitedBrokers();
+        List<NamedPartition> partitions = NamedPartition.listPartitions(image, state.getStalledPartitions());
+        Map<PartitionId, ElectionStatus> elections = state.getElections();
+        List<ElectionWait> electionWaits = partitions.stream()
+                .filter(NamedPartition::isOffline)
+                .map(partition -> ElectionWait.describeWait(
+                        partition, image, searchAwaitedIds, elections.get(partition.id()), connectionArguments))
+                .toList();
         List<Broker> brokers = image.brokers().values().stream()
                 .map(broker -> describeBroker(image, broker, statuses.get(broker.id()), partitions))
                 .toList();
@@ -126,6 +135,7 @@ record ClusterReport(
                 image.topics().size(),
                 partitions.size(),
                 offline,
+                electionWaits,
                 belowMinIsr,
                 underReplicated,
                 damaged,
@@ -199,23 +209,12 @@ record ClusterReport(
             output.println("Dynamic settings of all brokers: " + defaultBrokerSettings);
         }
         printPartitions(output, "Offline", offlinePartitions);
-        List<Integer> servingBrokers = listAwaitedBrokers(/* isServing= */ true);
-        if (!servingBrokers.isEmpty()) {
-            output.printf(
-                    "The log search waits for the running brokers %s to report their logs or to store a deletion. If this persists, check their disks.%n",
-                    servingBrokers);
+        if (!electionWaits.isEmpty()) {
+            output.printf("%nWaiting elections. Each command shows what may be lost, and asks before it elects:%n");
+            printItems(output, electionWaits);
         }
-        List<Integer> awaitedBrokers = listAwaitedBrokers(/* isServing= */ false);
-        if (!awaitedBrokers.isEmpty()) {
-            output.printf(
-                    "Start brokers %s, which may hold the only copy of acknowledged records. If their data is lost, run: runflat partition force-election --all%n",
-                    awaitedBrokers);
-        }
-        if (offlinePartitions.stream()
-                .anyMatch(partition ->
-                        partition.searchingLogs() && partition.awaitedBrokers().isEmpty())) {
-            output.println(
-                    "Every known broker has answered the log search, which has found too few logs. Start any other broker and restore any failed disk, or if there is none, run: runflat partition force-election --all");
+        if (electionWaits.stream().filter(wait -> wait.commands().size() == 1).count() > 1) {
+            output.println("With --all in place of --topic and --partition, a command covers every offline partition.");
         }
         printPartitions(output, "Below min.insync.replicas", belowMinIsrPartitions);
         printPartitions(output, "Under-replicated", underReplicatedPartitions);
@@ -223,19 +222,6 @@ record ClusterReport(
         printPartitions(output, "Reassigning", reassigningPartitions);
         printPartitions(output, "With substitutes", substitutedPartitions);
         BackfillReport.printReports(output, backfills);
-    }
-
-    private List<Integer> listAwaitedBrokers(boolean isServing) {
-        List<Integer> servingIds = brokers.stream()
-                .filter(broker -> broker.state().equals("serving"))
-                .map(Broker::id)
-                .toList();
-        return offlinePartitions.stream()
-                .flatMap(partition -> partition.awaitedBrokers().stream())
-                .distinct()
-                .filter(brokerId -> servingIds.contains(brokerId) == isServing)
-                .sorted()
-                .toList();
     }
 
     private static List<?> createRow(Broker broker) {

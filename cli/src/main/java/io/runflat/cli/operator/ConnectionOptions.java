@@ -57,6 +57,23 @@ final class ConnectionOptions {
         return configFile.isEmpty() && voters.isEmpty() && clusterId.isEmpty();
     }
 
+    /** Returns the options that select this cluster, as shell words that each follow a space. */
+    String formatArguments() {
+        if (isLocal()) {
+            return formatOption("--dir", Optional.of(localDirectory.directory.toAbsolutePath()));
+        }
+        return formatOption("--command-config", configFile.map(Path::toAbsolutePath))
+                + formatOption("--voters", voters)
+                + formatOption("--cluster-id", clusterId);
+    }
+
+    private static String formatOption(String name, Optional<?> value) {
+        return value.map(Object::toString)
+                .map(text -> text.matches("[\\w@:,./-]+") ? text : "'" + text.replace("'", "'\\''") + "'")
+                .map(word -> " " + name + " " + word)
+                .orElse("");
+    }
+
     ClusterConnection openConnection() throws IOException {
         Map<String, String> properties = configFile.map(this::readProperties).orElse(Map.of());
         InternalSecurity security = InternalSecurity.loadClientSettings(properties);

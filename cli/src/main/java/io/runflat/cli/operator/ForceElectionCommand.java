@@ -5,6 +5,7 @@ import io.runflat.control.protocol.ElectLeadersRequest;
 import io.runflat.control.protocol.ElectLeadersRequest.ReplicaPosition;
 import io.runflat.local.CommandException;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.storage.OffsetRange;
 import java.io.BufferedReader;
@@ -40,6 +41,13 @@ final class ForceElectionCommand extends OperatorCommand {
 
     @ArgGroup(multiplicity = "1")
     Selection selection = new Selection();
+
+    @Option(
+            names = "--broker",
+            paramLabel = "ID",
+            description = "Elect this broker's replica instead of the best one. Required if a log search has found"
+                    + " divergent logs.")
+    Optional<Integer> brokerId = Optional.empty();
 
     @Option(names = "--dry-run", description = "Show what may be lost and change nothing.")
     boolean isDryRun;
@@ -102,8 +110,15 @@ final class ForceElectionCommand extends OperatorCommand {
     @Override
     int runCommand() throws IOException {
         try (ClusterConnection cluster = connection.openConnection()) {
-            List<NamedPartition> partitions =
-                    selectOfflinePartitions(cluster.readState().image());
+            ClusterImage image = cluster.readState().image();
+            if (brokerId.isPresent()) {
+                ClusterConnection.requireBroker(image, brokerId.get());
+                if (image.clusterVersion() < ClusterVersion.OPERATOR_CHOICES) {
+                    throw new CommandException("--broker needs cluster version " + ClusterVersion.OPERATOR_CHOICES
+                            + ", but the cluster has version " + image.clusterVersion());
+                }
+            }
+            List<NamedPartition> partitions = selectOfflinePartitions(image);
             List<Election> preview = sendElections(cluster, partitions, true);
             if (isDryRun || preview.stream().noneMatch(ForceElectionCommand::hasLeader)) {
                 printElections(new Result(false, preview));
@@ -150,11 +165,10 @@ final class ForceElectionCommand extends OperatorCommand {
         return selected.stream().filter(NamedPartition::isOffline).toList();
     }
 
-    private static List<Election> sendElections(
-            ClusterConnection cluster, List<NamedPartition> partitions, boolean dryRun) {
+    private List<Election> sendElections(ClusterConnection cluster, List<NamedPartition> partitions, boolean dryRun) {
         List<ElectLeadersRequest.Target> targets = partitions.stream()
                 .map(partition -> new ElectLeadersRequest.Target(
-                        partition.id(), partition.info().leaderEpoch()))
+                        partition.id(), partition.info().leaderEpoch(), brokerId.orElse(null)))
                 .toList();
         List<ElectLeadersRequest.Result> results = cluster.sendRequest(
                         new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, targets, dryRun))

@@ -73,12 +73,11 @@ final class StatusCommand extends OperatorCommand {
                         ClusterConnection.ClusterState state = cluster.readConfirmedState();
                         return ClusterReport.createReport(
                                 cluster.getClusterId(),
-                                state.image(),
+                                state,
                                 cluster.readControllers(state),
                                 cluster.readBrokerStatuses(
                                         state.image().brokers().values()),
-                                state.getStalledPartitions(),
-                                state.getSearchAwaitedBrokers());
+                                connection.formatArguments());
                     },
                     report -> report.health() == ClusterReport.Health.HEALTHY,
                     ClusterReport::describeHealth,

@@ -13,7 +13,6 @@ import io.runflat.control.protocol.DescribeQuorumRequest;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.Impairment;
-import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.status.BackfillProgress;
@@ -77,7 +76,7 @@ class ClusterReportTest {
                 new TreeMap<>(Map.of(topic.name(), topic)));
         StringWriter text = new StringWriter();
 
-        ClusterReport.createReport("test", image, List.of(), Map.of(1, status), Set.of(), List.of())
+        ClusterReport.createReport("test", createState(image, Set.of()), List.of(), Map.of(1, status), "")
                 .printText(new PrintWriter(text, true));
 
         assertThat(text.toString())
@@ -98,9 +97,10 @@ class ClusterReportTest {
                 new TreeMap<>(Map.of(topic.name(), topic)));
         Set<PartitionId> stalledIds = Set.of(partition.id());
 
-        ClusterReport report = ClusterReport.createReport("test", image, List.of(), Map.of(), stalledIds, List.of());
+        ClusterReport report =
+                ClusterReport.createReport("test", createState(image, stalledIds), List.of(), Map.of(), "");
 
-        assertThat(ClusterReport.createReport("test", image, List.of(), Map.of(), Set.of(), List.of())
+        assertThat(ClusterReport.createReport("test", createState(image, Set.of()), List.of(), Map.of(), "")
                         .health())
                 .isEqualTo(Health.HEALTHY);
         assertThat(report.health()).isEqualTo(Health.UNAVAILABLE);
@@ -110,62 +110,34 @@ class ClusterReportTest {
                 .isTrue();
     }
 
-    @Test
-    void logSearchNamesItsAwaitedBrokersOrTheMissingLogs() {
-        assertThat(printLogSearch(List.of(5)))
-                .contains("in a log search, waiting for brokers [5]", "Start brokers [5]")
-                .doesNotContain("too few logs");
-        assertThat(printLogSearch(List.of())).contains("too few logs", "force-election");
-    }
-
-    @Test
-    void logSearchThatWaitsForARunningBrokerSuggestsNoForcedElection() {
-        assertThat(printLogSearch(List.of(2)))
-                .contains("running brokers [2]", "store a deletion")
-                .doesNotContain("too few logs", "force-election");
-    }
-
-    private static String printLogSearch(List<Integer> awaitedIds) {
-        var info = new PartitionInfo(
-                List.of(1),
-                List.of(new DirectoryId(1)),
-                List.of(),
-                List.of(),
-                -1,
-                0,
-                0,
-                1,
-                1,
-                -1,
-                true,
-                1,
-                List.of(),
-                null,
-                null,
-                null);
-        var topic = new TopicInfo(new TopicId(1, 1), "events", TopicConfig.DEFAULT, List.of(info));
-        ClusterImage image = new ClusterImage(
-                1,
-                1,
-                NamedPartitionTest.createImage().brokers(),
-                new TreeMap<>(Map.of(topic.id(), topic)),
-                new TreeMap<>(Map.of(topic.name(), topic)));
-        StringWriter text = new StringWriter();
-        ClusterReport.createReport("test", image, List.of(), Map.of(), Set.of(), awaitedIds)
-                .printText(new PrintWriter(text, true));
-        return text.toString();
-    }
-
     private static Health getConfirmedHealth(long appliedVersion) {
         var image =
                 new ClusterImage(1, 1, new TreeMap<>(Map.of(1, createBroker(false))), new TreeMap<>(), new TreeMap<>());
         var session = new DescribeQuorumRequest.BrokerSession(1, false, appliedVersion, 0);
         var quorum = new DescribeQuorumRequest.Response(
-                ControllerError.NONE, 100, 2, 1, 1, Map.of(), List.of(session), 0, null, null, null);
+                ControllerError.NONE, 100, 2, 1, 1, Map.of(), List.of(session), 0, null, null, null, null);
         return getHealth(new ClusterConnection.ClusterState(image, quorum)
                 .markUnconfirmedBrokersFenced()
                 .image()
                 .brokers());
+    }
+
+    private static ClusterConnection.ClusterState createState(ClusterImage image, Set<PartitionId> stalledIds) {
+        return new ClusterConnection.ClusterState(
+                image,
+                new DescribeQuorumRequest.Response(
+                        ControllerError.NONE,
+                        100,
+                        2,
+                        1,
+                        1,
+                        Map.of(),
+                        List.of(),
+                        0,
+                        null,
+                        List.copyOf(stalledIds),
+                        null,
+                        null));
     }
 
     private static BrokerInfo createBroker(boolean isFenced) {
@@ -179,6 +151,6 @@ class ClusterReportTest {
     private static ClusterReport createReport(Map<Integer, BrokerInfo> brokers) {
         ClusterImage image = new ClusterImage(1, 1, new TreeMap<>(brokers), new TreeMap<>(), new TreeMap<>());
         var controller = new ClusterConnection.Controller(101, "controller:9093", "active", 1L);
-        return ClusterReport.createReport("test", image, List.of(controller), Map.of(), Set.of(), List.of());
+        return ClusterReport.createReport("test", createState(image, Set.of()), List.of(controller), Map.of(), "");
     }
 }

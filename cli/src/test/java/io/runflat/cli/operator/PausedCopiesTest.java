@@ -419,7 +419,7 @@ class PausedCopiesTest {
         return new ClusterState(
                 image,
                 new DescribeQuorumRequest.Response(
-                        ControllerError.NONE, -1, -1, -1, -1, Map.of(), List.of(), WIDTH, null, null, null));
+                        ControllerError.NONE, -1, -1, -1, -1, Map.of(), List.of(), WIDTH, null, null, null, null));
     }
 
     private Map<Integer, BrokerStatus> readStatuses(Collection<BrokerInfo> queriedBrokers) {

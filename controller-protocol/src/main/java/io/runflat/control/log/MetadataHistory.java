@@ -55,6 +55,16 @@ public record MetadataHistory(List<Branch> branches, long acceptedLossVersion) {
                         || getStamp(stamp.version()).equals(stamp));
     }
 
+    /**
+     * Returns whether {@link #containsStamp} rests on a branch ID or on an accepted loss, even after the next term has
+     * displaced the oldest branch.
+     */
+    public boolean canVerify(VersionStamp stamp) {
+        return branches.size() < MAX_BRANCH_COUNT
+                || stamp.version() >= branches.get(1).startVersion()
+                || stamp.version() <= acceptedLossVersion;
+    }
+
     /** Returns whether two leaders have used one term. Raft would then match entries that have different contents. */
     boolean hasTermConflict(MetadataHistory other) {
         Map<Long, Integer> idsByTerm =

@@ -27,7 +27,7 @@ public record AlterPartitionsRequest(int brokerId, long brokerEpoch, List<Propos
         COMPLETE_REASSIGNMENT,
         /**
          * Every committed record is durable on {@code minInsyncReplicas} ISR members, so recovery may rely on that
-         * many. The ISR is unchanged.
+         * many. Unless that number rises, a durable position after the record suffices. The ISR is unchanged.
          */
         @WireTag(3)
         CONFIRM_MIN_INSYNC_REPLICAS,

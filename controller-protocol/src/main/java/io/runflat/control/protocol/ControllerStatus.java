@@ -50,7 +50,13 @@ public record ControllerStatus(
         MISSING_ENTRIES,
         /** The broker has been running since before an accepted loss of entries, and must load the metadata again. */
         @WireTag(1)
-        RESTART_REQUIRED
+        RESTART_REQUIRED,
+        /**
+         * The broker's metadata is of a term that the controller no longer retains. Sent only for a heartbeat with
+         * {@link Heartbeat.BrokerHistory#acceptedVersion}.
+         */
+        @WireTag(55)
+        UNVERIFIABLE
     }
 
     /**

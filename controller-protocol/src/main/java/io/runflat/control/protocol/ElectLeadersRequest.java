@@ -3,6 +3,7 @@ package io.runflat.control.protocol;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.WireTag;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.storage.OffsetRange;
 import java.util.Collections;
@@ -18,13 +19,26 @@ public record ElectLeadersRequest(Type type, List<Target> targets, boolean dryRu
         /** Hands leadership over to the first replica. The response is sent once the handover has ended. */
         @WireTag(0)
         PREFERRED,
-        /** Elects the highest reported position of a recovering partition, even if that may lose records. */
+        /**
+         * Elects a replica that has reported its position for a recovering partition, even if that may lose records.
+         */
         @WireTag(1)
         FORCED
     }
 
-    /** {@code leaderEpoch} is the one that the sender has seen; the election is rejected in any other epoch. */
-    public record Target(PartitionId partitionId, int leaderEpoch) {}
+    /**
+     * @param leaderEpoch the one that the sender has seen; the election is rejected in any other epoch
+     * @param brokerId the winner of a forced election, or null for the best log. A controller of release 0.3.0 ignores
+     *     it, so it needs {@link ClusterVersion#OPERATOR_CHOICES}
+     */
+    public record Target(
+            PartitionId partitionId,
+            int leaderEpoch,
+            @Nullable Integer brokerId) {
+        public Target(PartitionId partitionId, int leaderEpoch) {
+            this(partitionId, leaderEpoch, null);
+        }
+    }
 
     /**
      * @param position null if the replica has not answered, in which case it may hold records that the election loses

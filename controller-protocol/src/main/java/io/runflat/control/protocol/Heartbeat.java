@@ -39,8 +39,15 @@ public record Heartbeat(
         this(formationId, knownVersion, broker, sendTimeNanos, history, null);
     }
 
-    /** @param stamps the latest metadata that the process has received, and that each directory had at its start */
-    public record BrokerHistory(int brokerId, List<VersionStamp> stamps) {}
+    /**
+     * @param stamps the latest metadata that the process has received, and that each directory had at its start
+     * @param acceptedVersion the stamps up to this version are accepted if their terms are too old to verify; null from
+     *     release 0.3.0
+     */
+    public record BrokerHistory(
+            int brokerId,
+            List<VersionStamp> stamps,
+            @Nullable Long acceptedVersion) {}
 
     /**
      * @param position the last entry of the metadata log that the broker has received

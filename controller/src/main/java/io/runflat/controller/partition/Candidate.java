@@ -40,7 +40,7 @@ record Candidate(
 
     /** Returns whether {@code other} has every record of this log, apart from deletions. */
     boolean isPrefixOf(Candidate other) {
-        return findCommonEndOffset(other) == position.offset();
+        return brokerId == other.brokerId || findCommonEndOffset(other) == position.offset();
     }
 
     /** Returns the offset up to which the markers show that both logs have the same records, or 0. */

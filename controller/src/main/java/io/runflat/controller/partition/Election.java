@@ -5,6 +5,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.ReportPositionsRequest.Reply;
 import io.runflat.controller.partition.LogSelection.MissedDeletion;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
@@ -112,6 +113,13 @@ final class Election {
             }
         }
         return candidates;
+    }
+
+    /** See {@link LogSelection#findDivergentLogs}. */
+    List<Candidate> findDivergentLogs(List<Candidate> candidates) {
+        return state.getClusterVersion() < ClusterVersion.OPERATOR_CHOICES
+                ? List.of()
+                : new LogSelection(candidates).findDivergentLogs();
     }
 
     /** A lost decision may have deleted the log in its recorded directory, or admitted any other directory. */

@@ -5,12 +5,14 @@ import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ElectLeadersRequest;
 import io.runflat.control.protocol.ElectLeadersRequest.ReplicaPosition;
 import io.runflat.control.protocol.Outcome;
+import io.runflat.controller.validation.RejectionException;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.storage.OffsetRange;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,17 +35,17 @@ final class ForcedElection {
         this.candidates = election.collectCandidates(partition);
     }
 
-    ElectLeadersRequest.Result electLeader(PartitionControl partitions, boolean dryRun) {
+    /** A null {@code brokerId} leaves the choice of the winner to the policy. */
+    ElectLeadersRequest.Result electLeader(PartitionControl partitions, @Nullable Integer brokerId, boolean dryRun) {
         List<ReplicaPosition> positions = election.listAskedBrokers(partition).stream()
                 .map(this::describeReplica)
                 .toList();
-        if (candidates.isEmpty()) {
-            Outcome rejection = new Outcome(
-                    ControllerError.ELIGIBLE_LEADERS_NOT_AVAILABLE,
-                    "None of the replicas " + partition.replicas() + " has reported its position");
-            return new ElectLeadersRequest.Result(rejection, PartitionInfo.NO_BROKER, false, positions);
+        Candidate winner;
+        try {
+            winner = brokerId == null ? requireBestCandidate() : requireCandidate(brokerId);
+        } catch (RejectionException rejection) {
+            return new ElectLeadersRequest.Result(rejection.getOutcome(), PartitionInfo.NO_BROKER, false, positions);
         }
-        Candidate winner = policy.chooseWinner(partition, candidates);
         String message = describeLoss(winner);
         if (!dryRun) {
             CodeProbes.recordHit("controller.forced_election");
@@ -52,6 +54,32 @@ final class ForcedElection {
         }
         return new ElectLeadersRequest.Result(
                 new Outcome(ControllerError.NONE, message), winner.brokerId(), /* mayLoseRecords= */ true, positions);
+    }
+
+    private Candidate requireBestCandidate() {
+        if (candidates.isEmpty()) {
+            throw createRejection("None of the replicas " + partition.replicas() + " has reported its position");
+        }
+        List<Candidate> divergentLogs = election.findDivergentLogs(candidates);
+        if (!divergentLogs.isEmpty()) {
+            throw createRejection(
+                    "The logs of brokers "
+                            + divergentLogs.stream().map(Candidate::brokerId).toList()
+                            + " diverge, and each may have acknowledged records; choose one with runflat partition force-election --broker ID");
+        }
+        return policy.chooseWinner(partition, candidates);
+    }
+
+    private Candidate requireCandidate(int brokerId) {
+        return candidates.stream()
+                .filter(candidate -> candidate.brokerId() == brokerId)
+                .findFirst()
+                .orElseThrow(() -> createRejection(
+                        "Broker " + brokerId + " has not reported a log of this partition, or is not able to lead"));
+    }
+
+    private static RejectionException createRejection(String message) {
+        return new RejectionException(ControllerError.ELIGIBLE_LEADERS_NOT_AVAILABLE, message);
     }
 
     private ReplicaPosition describeReplica(int brokerId) {
@@ -65,12 +93,10 @@ final class ForcedElection {
 
     private String describeLoss(Candidate winner) {
         StringBuilder message = new StringBuilder(
-                "Broker %d has the %s position %s; %d of %d required intact replicas answered; acknowledged records after that position may be lost"
+                "Broker %d has the %sposition %s; %d of %d required intact replicas answered; acknowledged records after that position may be lost"
                         .formatted(
                                 winner.brokerId(),
-                                winner.equals(Collections.max(candidates, Candidate.ORDER))
-                                        ? "highest"
-                                        : "records that a log with a higher epoch lacks, up to",
+                                winner.equals(Collections.max(candidates, Candidate.ORDER)) ? "highest " : "",
                                 winner.position(),
                                 policy.countIntactReplies(partition, candidates),
                                 policy.getRequiredIntactCount(partition)));
@@ -89,6 +115,28 @@ final class ForcedElection {
                                             .collect(Collectors.joining(", ")))
                     .append(" before that position, which are lost unless another replica supplies them");
         }
+        candidates.forEach(candidate -> message.append(describeDiscardedRecords(candidate, winner)));
         return message.toString();
+    }
+
+    /** Without the epoch markers of both logs, only the positions show that {@code loser} has further records. */
+    private static String describeDiscardedRecords(Candidate loser, Candidate winner) {
+        if (loser.isPrefixOf(winner)) {
+            return "";
+        }
+        if (!loser.markers().isEmpty() && !winner.markers().isEmpty()) {
+            long startOffset = Math.max(loser.logStartOffset(), loser.findCommonEndOffset(winner));
+            return startOffset < loser.position().offset()
+                    ? "; broker %d may have other records at %s, and moves them to its quarantine"
+                            .formatted(
+                                    loser.brokerId(),
+                                    new OffsetRange(
+                                            startOffset, loser.position().offset()))
+                    : "";
+        }
+        return loser.position().compareTo(winner.position()) > 0
+                ? "; broker %d has the higher position %s, and moves its further records to its quarantine"
+                        .formatted(loser.brokerId(), loser.position())
+                : "";
     }
 }

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides an election after an accepted loss of metadata, when the recorded replicas may be outdated. A <em>log
  * search</em> waits for every broker of {@link LogSearchProgress}, counts each log that has a leader epoch, and ends
- * like a forced election, so that no log is deleted.
+ * like a forced election, so that no log is deleted. It ends by itself only if one log provably continues all others.
  */
 final class LogSearchPolicy implements ElectionPolicy {
     private static final Logger LOG = LoggerFactory.getLogger(LogSearchPolicy.class);
@@ -27,9 +27,11 @@ final class LogSearchPolicy implements ElectionPolicy {
     public @Nullable PartitionChange advanceElection(Election election, PartitionInfo partition, long elapsedMs) {
         election.searchedMs += elapsedMs;
         List<Candidate> candidates = election.collectCandidates(partition);
-        boolean hasAllReplies = progress.isComplete(election.metadataVersion) && hasQuorum(partition, candidates);
-        election.awaitedDeletion = hasAllReplies ? new LogSelection(candidates).findMissedDeletion() : null;
-        if (hasAllReplies && election.awaitedDeletion == null) {
+        boolean hasWinner = progress.isComplete(election.metadataVersion)
+                && hasQuorum(partition, candidates)
+                && election.findDivergentLogs(candidates).isEmpty();
+        election.awaitedDeletion = hasWinner ? new LogSelection(candidates).findMissedDeletion() : null;
+        if (hasWinner && election.awaitedDeletion == null) {
             return createForcedChange(partition, candidates, chooseWinner(partition, candidates));
         }
         if (election.searchedMs >= Election.WARNING_DELAY_MS) {
@@ -42,7 +44,7 @@ final class LogSearchPolicy implements ElectionPolicy {
         if (!progress.isComplete(election.metadataVersion)) {
             if (election.markWarningLogged("brokers")) {
                 LOG.warn(
-                        "Partition {} has no leader and waits for brokers {}, which may hold the only other copy of acknowledged records. Start them, or if their data is lost, run: runflat partition force-election --all",
+                        "Partition {} has no leader and waits for brokers {}, which may hold the only other copy of acknowledged records. Start them and restore their failed directories; runflat cluster status names the command that elects without them",
                         election.getPartitionName(),
                         findPossibleCopies(election, partition, candidates));
             }
@@ -54,9 +56,18 @@ final class LogSearchPolicy implements ElectionPolicy {
                         election.awaitedDeletion.extension().brokerId(),
                         election.awaitedDeletion.prefix().logStartOffset());
             }
+        } else if (!election.findDivergentLogs(candidates).isEmpty()) {
+            if (election.markWarningLogged("choice")) {
+                LOG.warn(
+                        "Partition {} has no leader: its log search has found divergent logs on brokers {}. runflat cluster status names the command that elects each of them",
+                        election.getPartitionName(),
+                        election.findDivergentLogs(candidates).stream()
+                                .map(Candidate::brokerId)
+                                .toList());
+            }
         } else if (election.markWarningLogged("logs")) {
             LOG.warn(
-                    "Partition {} has no leader: every known broker has answered its log search, which has found {} of {} required logs. Start any other broker and restore any failed disk, or if there is none, run: runflat partition force-election --all",
+                    "Partition {} has no leader: every known broker has answered its log search, which has found {} of {} required logs. Start any other broker; runflat cluster status names the command that elects without it",
                     election.getPartitionName(),
                     countIntactReplies(partition, candidates),
                     Math.max(1, getRequiredIntactCount(partition)));

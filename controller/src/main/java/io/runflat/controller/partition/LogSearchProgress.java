@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 
 /**
  * Tracks which brokers have reported all logs that they hold of the partitions in a log search. A broker whose
- * registration was lost is pending too, if a registered one knows it or this controller has rejected it.
+ * registration was lost is pending too, if the operator has listed it. As a check of that list, so is one that a
+ * registered broker knows or that this controller has rejected.
  */
 final class LogSearchProgress {
     private record Progress(long brokerEpoch, int shardCount, Map<Integer, Search> searchesByShard) {}
@@ -60,7 +61,8 @@ final class LogSearchProgress {
         versionsByBroker.clear();
         state.getBrokers().forEach(broker -> versionsByBroker.put(broker.id(), getSearchedVersion(broker)));
         progressByBroker.keySet().retainAll(versionsByBroker.keySet());
-        Stream.concat(rejectedIds.stream(), streamKnownBrokerIds())
+        Stream.of(state.getExpectedBrokerIds().stream(), rejectedIds.stream(), streamKnownBrokerIds())
+                .flatMap(brokerIds -> brokerIds)
                 .forEach(brokerId -> versionsByBroker.putIfAbsent(brokerId, 0L));
         lowestVersion = versionsByBroker.values().stream().min(Long::compare).orElse(0L);
     }
@@ -71,13 +73,17 @@ final class LogSearchProgress {
                 .flatMap(search -> search.knownBrokerIds().stream());
     }
 
-    /** Like its responses, a broker's search counts only while that incarnation is able to lead. */
+    /**
+     * Like its responses, a broker's search counts only while that incarnation is able to lead. It does not cover a
+     * failed directory, which may hold any log.
+     */
     private long getSearchedVersion(BrokerInfo broker) {
         Progress progress = progressByBroker.get(broker.id());
         return progress == null
                         || progress.brokerEpoch() != broker.epoch()
                         || broker.fenced()
                         || broker.shuttingDown()
+                        || broker.hasFailedDirectory()
                         || progress.searchesByShard().size() < progress.shardCount()
                 ? 0
                 : progress.searchesByShard().values().stream()

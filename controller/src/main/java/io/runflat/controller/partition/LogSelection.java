@@ -15,12 +15,15 @@ final class LogSelection {
     /** {@code extension} continues {@code prefix}, but has a lower start offset. */
     record MissedDeletion(Candidate extension, Candidate prefix) {}
 
+    /** In descending order. */
+    private final List<Candidate> candidates;
+
     /** Starts with the highest log. Each further one replaces its predecessor. */
     private final List<Candidate> selectedLogs = new ArrayList<>();
 
     LogSelection(List<Candidate> candidates) {
-        for (Candidate candidate :
-                candidates.stream().sorted(Candidate.ORDER.reversed()).toList()) {
+        this.candidates = candidates.stream().sorted(Candidate.ORDER.reversed()).toList();
+        for (Candidate candidate : this.candidates) {
             if (selectedLogs.isEmpty() || replacesLog(candidate, selectedLogs.getLast())) {
                 selectedLogs.add(candidate);
             }
@@ -42,6 +45,28 @@ final class LogSelection {
             }
         }
         return null;
+    }
+
+    /**
+     * Returns the logs that no other log continues, one of each set of equal logs, or nothing if the winner needs no
+     * operator's choice. Epochs do not order logs from before a log search, because lost metadata may have assigned
+     * them, so such a winner must provably continue every other log.
+     */
+    List<Candidate> findDivergentLogs() {
+        if (candidates.isEmpty() || !getWinner().precedesLogSearch()) {
+            return List.of();
+        }
+        List<Candidate> divergentLogs = candidates.stream()
+                .filter(candidate -> candidates.stream().noneMatch(other -> isCoveredBy(candidate, other)))
+                .toList();
+        return divergentLogs.equals(List.of(getWinner())) ? List.of() : divergentLogs;
+    }
+
+    /** Of equal logs, the highest covers the others. */
+    private boolean isCoveredBy(Candidate log, Candidate other) {
+        return log.isPrefixOf(other)
+                && (other.position().offset() > log.position().offset()
+                        || candidates.indexOf(other) < candidates.indexOf(log));
     }
 
     private static boolean replacesLog(Candidate lower, Candidate higher) {

@@ -3,6 +3,8 @@ package io.runflat.controller.partition;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.DescribeQuorumRequest.DivergentLog;
+import io.runflat.control.protocol.DescribeQuorumRequest.ElectionStatus;
 import io.runflat.control.protocol.ElectLeadersRequest;
 import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.control.protocol.ReportPositionsRequest.Deletion;
@@ -101,6 +103,27 @@ public final class RecoveryElections {
         return List.copyOf(awaitedIds);
     }
 
+    /** Omits the elections without a candidate, which cannot be forced. */
+    public List<ElectionStatus> describeElections() {
+        List<ElectionStatus> statuses = new ArrayList<>();
+        for (Election election : elections.values()) {
+            PartitionInfo partition = state.findPartition(election.partitionId);
+            List<Candidate> candidates = partition == null || partition.leaderEpoch() != election.leaderEpoch
+                    ? List.of()
+                    : election.collectCandidates(partition);
+            if (!candidates.isEmpty()) {
+                statuses.add(new ElectionStatus(
+                        election.partitionId,
+                        election.leaderEpoch,
+                        candidates.stream().map(Candidate::brokerId).toList(),
+                        election.findDivergentLogs(candidates).stream()
+                                .map(log -> new DivergentLog(log.brokerId(), log.position()))
+                                .toList()));
+            }
+        }
+        return statuses;
+    }
+
     public void advanceTime(long elapsedMs) {
         searchProgress.removeRegisteredBrokers();
         if (!elections.isEmpty()) {
@@ -117,7 +140,7 @@ public final class RecoveryElections {
         }
         searchProgress.updateVersions();
         return new ForcedElection(getElection(target.partitionId(), partition), partition, getPolicy(partition))
-                .electLeader(partitions, dryRun);
+                .electLeader(partitions, target.brokerId(), dryRun);
     }
 
     private Election getElection(PartitionId partitionId, PartitionInfo partition) {

@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * are intact.
  *
  * <p>One intact replica may have lost records unnoticed, by a rollback above its witness or by corruption of its last
- * WAL frame. So the election also waits while all other copies of a record may be on absent replicas.
+ * WAL frame. So the election also waits while all other copies of a record may be on absent replicas, which include
+ * those in failed directories.
  */
 final class RecoveryPolicy implements ElectionPolicy {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryPolicy.class);
@@ -59,7 +60,7 @@ final class RecoveryPolicy implements ElectionPolicy {
         if (!isSafe && !hasTimedOut(election, partition, candidates)) {
             if (election.waitedMs >= Election.WARNING_DELAY_MS && election.markWarningLogged("brokers")) {
                 LOG.warn(
-                        "Partition {} has no leader and waits for brokers {}, which may hold the only other copy of acknowledged records. Start them, or if their data is lost, run: runflat partition force-election --all",
+                        "Partition {} has no leader and waits for brokers {}, which may hold the only other copy of acknowledged records. Start them and restore their failed directories; runflat cluster status names the command that elects without them",
                         election.getPartitionName(),
                         absentIds);
             }

@@ -203,8 +203,10 @@ final class IsrPolicy {
                     && !info.isReleaseAwaitingRepair(replica.getId(), shard::findBroker)) {
                 CodeProbes.recordHit("replication.release_proposed");
                 proposer.proposeChange(Action.RELEASE_REPLICAS, info.isr(), List.of());
-            } else if (confirmationPending && replicaSet.hasRequiredCopies(highWatermark)) {
-
+            } else if (confirmationPending
+                    && (minimumRaised
+                            ? replicaSet.hasRequiredCopies(highWatermark)
+                            : replicaSet.hasRequiredPositions(highWatermark))) {
                 proposer.proposeChange(Action.CONFIRM_MIN_INSYNC_REPLICAS, info.isr(), List.of());
             }
         }
@@ -212,7 +214,7 @@ final class IsrPolicy {
     }
 
     private static boolean canSupersedeReplicas(PartitionInfo info) {
-        return info.getCompleteIsr().size() >= info.minInsyncReplicas()
+        return info.isr().size() >= info.minInsyncReplicas()
                 && !info.getSupersedableReplicas().isEmpty();
     }
 

@@ -93,6 +93,11 @@ final class ReplicaSet {
         return countFullCopies(highWatermark, false) >= minInsyncReplicas;
     }
 
+    /** Returns whether k ISR members are durable up to {@code highWatermark}, even if they have absent ranges. */
+    boolean hasRequiredPositions(long highWatermark) {
+        return countDurableCopies(highWatermark, false) >= minInsyncReplicas;
+    }
+
     private long countFullCopies(long highWatermark, boolean targetsOnly) {
         return replicas.stream()
                 .filter(replica -> replica.complete && replica.hasDurableCopy(highWatermark, targetsOnly))

@@ -98,11 +98,15 @@ final class PositionReporter {
         }
         requestInFlight = true;
         nextReportTimeMs = shard.getTimeMs() + REPEAT_INTERVAL_MS;
+        // The replies omit the logs of a failed directory, which the controller may not know to have failed.
+        boolean isSearchComplete = isSearching && !logs.hasFailedDirectory();
         ReportPositionsRequest request = new ReportPositionsRequest(
                 shard.getBrokerId(),
                 shard.getBrokerEpoch(),
                 replies,
-                isSearching ? new Search(image.version(), shardIndex, shardCount, logs.listKnownBrokerIds()) : null);
+                isSearchComplete
+                        ? new Search(image.version(), shardIndex, shardCount, logs.listKnownBrokerIds())
+                        : null);
         controller.send(request, REQUEST_TIMEOUT_MS, shard.getLoop(), response -> {
             requestInFlight = false;
             if (response.deletions() != null) {

@@ -98,6 +98,10 @@ final class ShardLogs {
         }
     }
 
+    boolean hasFailedDirectory() {
+        return directories.stream().anyMatch(directory -> directory.getHealth() == DirectoryHealth.FAILED);
+    }
+
     List<Integer> listKnownBrokerIds() {
         return directories.stream()
                 .flatMap(directory -> directory.getKnownBrokerIds().stream())

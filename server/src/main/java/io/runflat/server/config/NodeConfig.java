@@ -116,7 +116,10 @@ public final class NodeConfig {
                                 values.getValue(Settings.SUBSTITUTE_ENABLE),
                                 values.getValue(Settings.SUBSTITUTE_RETURN_DELAY_MS),
                                 values.getValue(Settings.SUBSTITUTE_GRACE_PERIOD_MS)))
-                .withAcceptedLossVersion(values.getValue(Settings.ACCEPTED_METADATA_LOSS_VERSION));
+                .withAcceptedLoss(
+                        values.getValue(Settings.ACCEPTED_METADATA_LOSS_VERSION),
+                        values.findValue(Settings.ACCEPTED_METADATA_LOSS_BROKER_IDS)
+                                .orElse(List.of()));
     }
 
     public BrokerNodeConfig createBrokerNodeConfig() {
@@ -128,7 +131,8 @@ public final class NodeConfig {
                 listeners.getInternalEndpoint(),
                 values.getValue(Settings.SHARD_COUNT),
                 Runtime.getRuntime().maxMemory(),
-                createTopicDefaults().settings());
+                createTopicDefaults().settings(),
+                values.getValue(Settings.ACCEPTED_UNVERIFIED_METADATA_VERSION));
         return new BrokerNodeConfig(
                 identity,
                 voters,
@@ -209,6 +213,20 @@ public final class NodeConfig {
         }
         if (getDirectories().size() > 1) {
             throw values.createConflict(Settings.LOG_DIRS, "a controller takes one directory");
+        }
+        boolean hasBrokerIds =
+                values.findValue(Settings.ACCEPTED_METADATA_LOSS_BROKER_IDS).isPresent();
+        if (values.getValue(Settings.ACCEPTED_METADATA_LOSS_VERSION) > 0 && !hasBrokerIds) {
+            throw values.createConflict(
+                    Settings.ACCEPTED_METADATA_LOSS_VERSION,
+                    "also set accepted.metadata.loss.broker.ids to the IDs of all brokers, or remove this setting if the loss is accepted");
+        }
+        for (int brokerId :
+                values.findValue(Settings.ACCEPTED_METADATA_LOSS_BROKER_IDS).orElse(List.of())) {
+            if (voters.containsKey(brokerId)) {
+                throw values.createConflict(
+                        Settings.ACCEPTED_METADATA_LOSS_BROKER_IDS, brokerId + " is the ID of a controller");
+            }
         }
         return Listeners.createForController(values, voterEndpoint);
     }

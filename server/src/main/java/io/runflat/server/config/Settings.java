@@ -275,9 +275,21 @@ final class Settings {
     static final Setting<Long> ACCEPTED_METADATA_LOSS_VERSION = define(
             "accepted.metadata.loss.version",
             CONTROLLER,
-            createLongRange(0, 100_000_000_000L),
+            createLongRange(0, Long.MAX_VALUE),
             0L,
-            "Accepts, once, that the controllers have lost metadata up to this version.");
+            "Accepts, once, that the controllers have lost metadata up to this version. Needs `accepted.metadata.loss.broker.ids`.");
+    static final Setting<List<Integer>> ACCEPTED_METADATA_LOSS_BROKER_IDS = define(
+            "accepted.metadata.loss.broker.ids",
+            CONTROLLER,
+            ValueFormat.createList("broker IDs", createIntRange(0, MAX_VALUE).parser(), brokerId -> brokerId),
+            null,
+            "Every broker that may hold a log, including those that only the lost metadata had. Log searches wait for all of them.");
+    static final Setting<Long> ACCEPTED_UNVERIFIED_METADATA_VERSION = define(
+            "accepted.unverified.metadata.version",
+            BROKER,
+            createLongRange(0, Long.MAX_VALUE),
+            0L,
+            "Lets the broker start although its stored metadata, up to this version, is over 1,023 controller terms old and cannot be verified. The rejected broker prints the value.");
     static final Setting<Integer> REPLICA_PLACEMENT_WIDTH = define(
             "replica.placement.width",
             CONTROLLER,

@@ -18,7 +18,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeConfigTest {
     private static final long GIB = 1L << 30;
@@ -47,14 +46,33 @@ class NodeConfigTest {
 
     /** An acceptance raises the metadata version above the setting, so a second loss needs a higher value. */
     @Test
-    @ExpectedToFail(value = "highest-loss-version-blocks-second-recovery", withExceptions = AssertionError.class)
     void acceptsTheVersionThatFollowsTheHighestAcceptedLoss() {
-        String overrides = "process.roles=controller;node.id=100;accepted.metadata.loss.version=";
+        String overrides =
+                "process.roles=controller;node.id=100;accepted.metadata.loss.broker.ids=1;accepted.metadata.loss.version=";
         long firstLossVersion = parseConfig(overrides + 100_000_000_000L)
                 .createControllerConfig()
                 .acceptedLossVersion();
 
         assertThatCode(() -> parseConfig(overrides + (firstLossVersion + 1))).doesNotThrowAnyException();
+    }
+
+    @Test
+    void acceptedLossNeedsTheIdsOfBrokers() {
+        String overrides = "process.roles=controller;node.id=100;accepted.metadata.loss.version=9";
+        String idsKey = ";accepted.metadata.loss.broker.ids=";
+
+        assertThat(parseConfig(overrides + idsKey + "3, 1")
+                        .createControllerConfig()
+                        .acceptedLossBrokerIds())
+                .containsExactly(3, 1);
+        assertThatThrownBy(() -> parseConfig(overrides))
+                .hasMessageContaining("also set accepted.metadata.loss.broker.ids");
+        assertThatThrownBy(() -> parseConfig(overrides + idsKey + "1,100"))
+                .hasMessageContaining("100 is the ID of a controller");
+        for (String brokerIds : List.of("1,1", "1,x", "-1", "1,,2")) {
+            assertThatThrownBy(() -> parseConfig(overrides + idsKey + brokerIds))
+                    .hasMessageContaining("a comma-separated list of broker IDs");
+        }
     }
 
     @Test

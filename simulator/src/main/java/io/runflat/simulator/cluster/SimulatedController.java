@@ -5,6 +5,7 @@ import io.runflat.controller.ControllerConfig;
 import io.runflat.server.node.ControllerNode;
 import io.runflat.testkit.SimulatedProcess;
 import io.runflat.transport.Transport;
+import java.util.List;
 
 /** A machine that runs the production {@link ControllerNode} on the {@link SimulatedQuorum}. */
 public final class SimulatedController extends SimulatedMachine {
@@ -28,7 +29,8 @@ public final class SimulatedController extends SimulatedMachine {
                 cluster.getConfig().witnessIntervalMs(),
                 cluster.getConfig().substitutes(),
                 ControllerConfig.DEFAULT_HEAP_BYTES,
-                /* acceptedLossVersion= */ 0);
+                /* acceptedLossVersion= */ 0,
+                /* acceptedLossBrokerIds= */ List.of());
         EventLoop loop = createLoop("main");
         new ControllerNode(
                         config,

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Removes one broker or disk for the rest of the run. Like an operator, it acts only where the cluster reports a wait
- * for that broker: it forces such elections, and unregisters the broker if a topic name is reserved for it.
+ * for that broker or disk: it forces such elections, and unregisters the broker if a topic name is reserved for it.
  */
 final class PermanentLoss {
     private static final Logger LOG = LoggerFactory.getLogger(PermanentLoss.class);
@@ -50,6 +50,7 @@ final class PermanentLoss {
             CodeProbes.recordHit("fault.lost_disk");
             broker.terminateProcess(Termination.POWER_LOSS, 0);
             disk.failPermanently();
+            forceElections(List.of());
         } else {
             LOG.info("{} never starts again", broker);
             CodeProbes.recordHit("fault.lost_broker");
