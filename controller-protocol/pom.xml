@@ -26,6 +26,10 @@
       <artifactId>runflat-transport</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.runflat</groupId>
       <artifactId>runflat-testkit</artifactId>
       <scope>test</scope>

@@ -4,24 +4,40 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds how long input has waited in the sockets of an event loop that was paused, starved or busy. Owned by that
- * loop.
+ * loop, except where a method says otherwise.
  */
 public final class SocketPollTracker implements AutoCloseable {
     private static final long INTERVAL_MS = 25;
 
     /** A loop that polls without delay shows one interval and the timer's latency. */
-    private static final long RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(2 * INTERVAL_MS);
+    public static final long RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(2 * INTERVAL_MS);
+
+    /**
+     * One poll returns at least 4,096 ready sockets, and the next one continues with the others. Half of that is left
+     * to the sockets that this class does not count.
+     */
+    private static final int SOCKETS_PER_POLL = 2_048;
 
     private final EventLoop loop;
     private final ScheduledTask task;
-
-    /** The loop has polled its sockets after this monotonic time, and has read the input that the poll found. */
-    private long polledTimeNanos;
+    private int socketCount;
+    private volatile long polledTimeNanos;
 
     public SocketPollTracker(EventLoop loop) {
         this.loop = loop;
         this.polledTimeNanos = loop.getClock().getMonotonicNanos();
-        this.task = loop.schedulePeriodic(INTERVAL_MS, this::recordNextPoll);
+        this.task =
+                loop.schedulePeriodic(INTERVAL_MS, () -> awaitPolls(1 + socketCount / SOCKETS_PER_POLL, getNowNanos()));
+    }
+
+    /** Call with 1 for each accepted socket of the loop, and with -1 at its close. */
+    public void addSockets(int count) {
+        socketCount += count;
+    }
+
+    /** Returns a monotonic time after which the loop has polled each socket, and has read those with input. */
+    public long getPolledTimeNanos() {
+        return polledTimeNanos;
     }
 
     /**
@@ -29,8 +45,24 @@ public final class SocketPollTracker implements AutoCloseable {
      * resolution.
      */
     public long getReadDelayNanos(long nowNanos) {
-        long delayNanos = nowNanos - polledTimeNanos;
-        return delayNanos > RESOLUTION_NANOS ? delayNanos : 0;
+        return hasReached(nowNanos) ? 0 : nowNanos - polledTimeNanos;
+    }
+
+    /**
+     * Returns whether all later reads are dated at most {@link #RESOLUTION_NANOS} before {@code timeNanos}. That is
+     * true for the current time unless the loop is late. Thread-safe.
+     */
+    public boolean hasReached(long timeNanos) {
+        return timeNanos - polledTimeNanos <= RESOLUTION_NANOS;
+    }
+
+    /** Runs {@code action} once {@link #hasReached} is true: inline, or later on the tracked loop. Thread-safe. */
+    public void runWhenReached(long timeNanos, Runnable action) {
+        if (hasReached(timeNanos)) {
+            action.run();
+        } else {
+            loop.execute(() -> loop.scheduleMs(1, () -> runWhenReached(timeNanos, action)));
+        }
     }
 
     @Override
@@ -39,8 +71,15 @@ public final class SocketPollTracker implements AutoCloseable {
     }
 
     /** An overdue timer can run before the first poll after a pause. A timer that it schedules runs after that poll. */
-    private void recordNextPoll() {
-        long nowNanos = loop.getClock().getMonotonicNanos();
-        loop.scheduleNanos(0, () -> polledTimeNanos = nowNanos);
+    private void awaitPolls(int pollCount, long startNanos) {
+        if (pollCount == 0) {
+            polledTimeNanos = Math.max(polledTimeNanos, startNanos);
+        } else {
+            loop.scheduleNanos(0, () -> awaitPolls(pollCount - 1, startNanos));
+        }
+    }
+
+    private long getNowNanos() {
+        return loop.getClock().getMonotonicNanos();
     }
 }

@@ -4,6 +4,8 @@ import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.ScheduledTask;
 import io.runflat.control.log.MetadataWriter;
+import io.runflat.control.ordering.AdminResources;
+import io.runflat.control.ordering.ResourceAccess;
 import io.runflat.control.protocol.AllocateProducerIdsRequest;
 import io.runflat.control.protocol.AlterBrokerConfigsRequest;
 import io.runflat.control.protocol.AlterCredentialsRequest;
@@ -71,7 +73,7 @@ final class ActiveController {
     private final DeferredRequests deferredRequests = new DeferredRequests();
     private final AdminQueue adminQueue;
     private final ResourceVersions resourceVersions;
-    private final SettingWrites settingWrites = new SettingWrites();
+
     private final PartitionControl partitions;
     private final BrokerControl brokers;
     private final BrokerRegistrations registrations;
@@ -100,7 +102,7 @@ final class ActiveController {
         this.writer = writer;
         this.state = writer.getState();
         this.adminQueue = new AdminQueue(loop, writer::getRecordCount);
-        this.resourceVersions = new ResourceVersions(state, writer.getTerm(), writer.getCommittedVersion());
+        this.resourceVersions = new ResourceVersions(writer.getCommittedVersion());
         this.partitions = new PartitionControl(writer, config.substitutes());
         this.brokers = new BrokerControl(
                 config.sessionTimeoutMs(),
@@ -227,10 +229,9 @@ final class ActiveController {
                         responder);
             case DeleteTopicsRequest request -> serveAwaitedRequest(request, stamp, this::deleteTopics, responder);
             case AlterTopicConfigsRequest request ->
-                serveGrowthRequest(
-                        request, stamp, (_, capacity) -> alterTopicConfigs(request, stamp, capacity), responder);
+                serveGrowthRequest(request, stamp, topicConfigs::alterConfigs, responder);
             case AlterBrokerConfigsRequest request ->
-                serveAdminRequest(request, stamp, _ -> alterBrokerConfigs(request, stamp), responder);
+                serveAdminRequest(request, stamp, brokerConfigs::alterConfigs, responder);
             case UnregisterBrokerRequest request ->
                 serveAdminRequest(request, stamp, registrations::unregisterBroker, responder);
             case CreateAclsRequest request -> serveGrowthRequest(request, stamp, security::createAcls, responder);
@@ -268,8 +269,7 @@ final class ActiveController {
 
     /**
      * A request whose sender knew neither a later change of its resources nor a later fencing may be one that its
-     * client has abandoned. A sender whose client still waits sends it again. A client can also time out and stay
-     * connected, so a request that a newer one has overtaken fails, unless it need not write. The response waits for
+     * client has abandoned. The sender compares it with that change, and may then send it again. The response waits for
      * the brokers, because the client's next request may go to any of them.
      *
      * @param handler applies the request. The supplier that it returns gives null until the result is known
@@ -282,26 +282,24 @@ final class ActiveController {
                         responder.sendFailure(ControllerError.THROTTLING_QUOTA_EXCEEDED);
                         return;
                     }
-                    ResourceVersions.Access access = resourceVersions.createAccess(request, stamp);
-                    boolean mayWrite = !settingWrites.isOverwritten(request, stamp);
-                    if (mayWrite && stamp.hasAge() && access.hasNewerChange()) {
+                    ResourceAccess access = AdminResources.listResources(request, state);
+                    if (stamp.isOvertaken() && !access.checkedIds().isEmpty()) {
                         responder.sendFailure(ControllerError.SUPERSEDED);
                         return;
                     }
-                    long knownVersion = stamp.knownVersion();
-                    if (mayWrite
-                            && (knownVersion < access.getRequiredVersion()
-                                    || knownVersion < brokers.getLastFencingVersion())) {
+                    if (stamp.knownVersion() < resourceVersions.getHighestVersion(access.checkedIds())
+                            || stamp.knownVersion() < brokers.getLastFencingVersion()) {
                         responder.sendFailure(ControllerError.NOT_CONTROLLER);
                         return;
                     }
                     long recordCount = writer.getRecordCount();
+                    long changeCount = writer.getChangeCount();
                     Supplier<@Nullable R> result = handler.apply(request);
-                    if (writer.getWrittenVersion() > writer.getAppendedVersion()) {
-                        access.recordChanges(writer.getWrittenVersion());
-                        if (access.hasChanges()) {
-                            writer.markAdminChange(stamp.getConnectionId());
-                        }
+                    if (writer.getChangeCount() > changeCount
+                            && !access.changedIds().isEmpty()) {
+                        resourceVersions.recordChange(access.changedIds(), writer.getWrittenVersion());
+                        writer.addAdminChange(stamp.createChange(
+                                access.changedIds(), loop.getClock().getMonotonicMs()));
                     }
                     responses.sendAfterBrokersApply(
                             responder,
@@ -312,8 +310,7 @@ final class ActiveController {
                                         : ControllerServices.getResponseCodec(request)
                                                 .encode(response);
                             },
-                            // The next term would not know the newer assignment, so the sender must not resend.
-                            !mayWrite || writer.getRecordCount() > recordCount);
+                            writer.getRecordCount() > recordCount);
                     if (writer.isBatchLarge()) {
                         writer.flushBatch();
                     }
@@ -326,20 +323,6 @@ final class ActiveController {
             Q request, RequestStamp stamp, BiFunction<Q, ClusterCapacity, R> handler, ControllerResponder responder) {
         serveAdminRequest(
                 request, stamp, _ -> handler.apply(request, new ClusterCapacity(state, config.heapBytes())), responder);
-    }
-
-    private Outcome.Response alterTopicConfigs(
-            AlterTopicConfigsRequest request, RequestStamp stamp, ClusterCapacity capacity) {
-        return settingWrites.isOverwritten(request, stamp)
-                ? topicConfigs.alterConfigs(
-                        new AlterTopicConfigsRequest(request.topics(), /* validateOnly= */ true), capacity)
-                : settingWrites.recordWrites(request, stamp, topicConfigs.alterConfigs(request, capacity));
-    }
-
-    private Outcome.Response alterBrokerConfigs(AlterBrokerConfigsRequest request, RequestStamp stamp) {
-        return settingWrites.isOverwritten(request, stamp)
-                ? brokerConfigs.alterConfigs(new AlterBrokerConfigsRequest(request.brokers(), /* validateOnly= */ true))
-                : settingWrites.recordWrites(request, stamp, brokerConfigs.alterConfigs(request));
     }
 
     /** A raised retention default is in the registration's entry, so the broker never deletes by the previous one. */

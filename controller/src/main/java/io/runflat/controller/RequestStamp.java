@@ -1,62 +1,33 @@
 package io.runflat.controller;
 
+import io.runflat.control.log.AdminChange;
 import io.runflat.control.protocol.ClientMessage;
-import io.runflat.control.protocol.RequestOrigin;
-import org.jspecify.annotations.Nullable;
+import java.util.Collection;
+import java.util.List;
 
 /**
- * What orders an admin request against the other changes of its resources.
+ * The sender's statements about an admin request.
  *
- * @param knownVersion the metadata version that the sender had when it sent the request
- * @param earliestStartMs the lower bound of the monotonic time at which the request reached the forwarding broker, or
+ * @param knownVersion the metadata version up to which the sender has compared the request with other changes
+ * @param latestArrivalMs an upper bound of the monotonic time at which the request reached the forwarding broker, or
  *     else this controller
- * @param latestStartMs the upper bound of that time
- * @param age null unless the sender stated it, and so can decode {@code SUPERSEDED}
+ * @param isOvertaken whether a broker of release 0.3.0 has applied a later change, whose resources it does not know
  */
-record RequestStamp(
-        long knownVersion, long earliestStartMs, long latestStartMs, ClientMessage.@Nullable RequestAge age) {
-    /** Covers rounding, the drift of clocks and the resolution of a broker's arrival times. */
-    private static final long MAX_TIME_ERROR_MS = 50;
-
+record RequestStamp(long knownVersion, long connectionId, long latestArrivalMs, boolean isOvertaken) {
     static RequestStamp createStamp(ClientMessage.Request request, long nowMs) {
         ClientMessage.RequestAge age = request.age();
         return age == null
-                ? new RequestStamp(request.knownVersion(), nowMs, nowMs, null)
+                ? new RequestStamp(request.knownVersion(), AdminChange.UNKNOWN_CONNECTION_ID, nowMs, false)
                 : new RequestStamp(
                         request.knownVersion(),
-                        nowMs - Math.max(age.maxMs(), 0),
+                        age.connectionId(),
                         nowMs - Math.max(age.minMs(), 0),
-                        age);
+                        age.laterChangeTerm() != null);
     }
 
-    /**
-     * Is false within one connection. {@link #earliestStartMs} is too late by the time in transit, so this uses the
-     * sender's bound.
-     */
-    boolean isCertainlyNewerThan(RequestStamp other) {
-        Long sendTimeMs = age == null ? null : age.sendTimeMs();
-        return age != null
-                && sendTimeMs != null
-                && other.age != null
-                && age.connectionId() != other.age.connectionId()
-                && sendTimeMs - age.maxMs() > other.latestStartMs + MAX_TIME_ERROR_MS;
-    }
-
-    boolean mayHaveTimedOutBefore(long timeMs) {
-        return timeMs > earliestStartMs + RequestOrigin.MAX_REORDERING_MS;
-    }
-
-    boolean wasOvertakenBeforeTerm(long term) {
-        Long laterChangeTerm = age == null ? null : age.laterChangeTerm();
-        return laterChangeTerm != null && laterChangeTerm < term;
-    }
-
-    @Nullable
-    Long getConnectionId() {
-        return age == null ? null : age.connectionId();
-    }
-
-    boolean hasAge() {
-        return age != null;
+    AdminChange createChange(Collection<Long> resourceIds, long nowMs) {
+        // Both readings of the clock are rounded down, so their difference can be 1 ms too high.
+        int ageMs = Math.clamp(nowMs - latestArrivalMs - 1, 0, Integer.MAX_VALUE);
+        return new AdminChange(connectionId, ageMs, List.copyOf(resourceIds));
     }
 }

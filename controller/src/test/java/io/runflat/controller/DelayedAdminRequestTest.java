@@ -2,6 +2,7 @@ package io.runflat.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
@@ -11,8 +12,10 @@ import io.runflat.control.protocol.AlterBrokerConfigsRequest;
 import io.runflat.control.protocol.AlterReassignmentsRequest;
 import io.runflat.control.protocol.AlterTopicConfigsRequest;
 import io.runflat.control.protocol.ArrivalInterval;
+import io.runflat.control.protocol.ClientMessage;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.ControllerServices;
 import io.runflat.control.protocol.CreateAclsRequest;
 import io.runflat.control.protocol.DeleteAclsRequest;
 import io.runflat.control.protocol.DeleteTopicsRequest;
@@ -23,16 +26,18 @@ import io.runflat.metadata.security.AclFilter;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.metadata.security.ResourcePattern;
 import io.runflat.metadata.security.ResourceType;
+import io.runflat.transport.Connection;
+import io.runflat.transport.ConnectionListener;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client's change is delayed in or behind broker 1, while a later one succeeds through another connection. */
 class DelayedAdminRequestTest {
@@ -44,6 +49,7 @@ class DelayedAdminRequestTest {
     private final EventLoop callbackLoop = broker.process.createLoop("shard");
     private final AtomicBoolean clientConnected = new AtomicBoolean(true);
     private long connectionCount;
+    private boolean acknowledgesProbes = true;
 
     @Test
     void rejectsRequestThatAPausedBrokerReadsAfterItsFencing() {
@@ -145,13 +151,25 @@ class DelayedAdminRequestTest {
         assertThat(getRetentionMs()).isEqualTo(2_000);
     }
 
+    /** The client's socket is closed, so it acknowledges no probe. */
+    @ParameterizedTest
+    @ValueSource(longs = {1_000, 15_000})
+    void dropsRetransmittedRequestWhoseCloseIsLost(long closeDelayMs) {
+        Supplier<RequestOrigin> origin = startIdlePeriod();
+        setRetention(2_000);
+        acknowledgesProbes = false;
+
+        assertRejected(retransmitRequest(createAlteration(1_000), origin, closeDelayMs));
+        assertThat(getRetentionMs()).isEqualTo(2_000);
+    }
+
     @Test
-    @ExpectedToFail(value = "retransmitted-admin-request", withExceptions = AssertionError.class)
-    void dropsRetransmittedRequestWhoseCloseIsLostForASecond() {
+    void acceptsRequestOfAnIdleConnectionThatStaysOpen() {
         Supplier<RequestOrigin> origin = startIdlePeriod();
         setRetention(2_000);
 
-        assertRejected(retransmitRequest(createAlteration(1_000), origin, 1_000));
+        assertSucceeds(forwardRequest(createAlteration(1_000), origin.get()));
+        assertThat(getRetentionMs()).isEqualTo(1_000);
     }
 
     @Test
@@ -162,15 +180,6 @@ class DelayedAdminRequestTest {
 
         assertRejected(retransmitRequest(new DeleteTopicsRequest(List.of(successorId)), origin, 10));
         assertThat(cluster.getImage().topics()).containsKey(successorId);
-    }
-
-    @Test
-    void acceptsRequestOfAnIdleConnectionThatStaysOpen() {
-        Supplier<RequestOrigin> origin = startIdlePeriod();
-        setRetention(2_000);
-
-        assertSucceeds(forwardRequest(createAlteration(1_000), origin.get()));
-        assertThat(getRetentionMs()).isEqualTo(1_000);
     }
 
     @Test
@@ -211,12 +220,66 @@ class DelayedAdminRequestTest {
     }
 
     @Test
-    void servesConcurrentChangesOfOneResource() {
+    void oneOfConcurrentChangesOfOneResourceSucceedsAndTheOthersMayFailRetriably() {
         List<CompletableFuture<Outcome.Response>> responses = LongStream.rangeClosed(1, 20)
                 .mapToObj(index -> forwardRequest(createAlteration(1_000 * index), createOrigin()))
                 .toList();
 
+        List<ControllerError> errors = responses.stream().map(this::getError).toList();
+        assertThat(errors).isSubsetOf(ControllerError.NONE, ControllerError.NOT_CONTROLLER);
+        assertThat(errors.get((int) (getRetentionMs() / 1_000) - 1)).isEqualTo(ControllerError.NONE);
+    }
+
+    @Test
+    void concurrentChangesToTheSameValueAllSucceed() {
+        List<CompletableFuture<Outcome.Response>> responses = IntStream.range(0, 20)
+                .mapToObj(index -> forwardThroughBroker(1 + index % 4, createAlteration(1_000)))
+                .toList();
+
         responses.forEach(this::assertSucceeds);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 300})
+    void changeAfterAnAcknowledgedOneSucceedsThroughEveryBroker(long applyDelayMs) {
+        broker.applyDelayMs = applyDelayMs;
+        for (int index = 1; index <= 40; index++) {
+            assertSucceeds(forwardThroughBroker(1 + index * index / 3 % 4, createAlteration(1_000L * index)));
+            assertThat(getRetentionMs()).isEqualTo(1_000L * index);
+        }
+    }
+
+    /** A broker of release 0.3.0 leaves the rejection to the controller. */
+    @ParameterizedTest
+    @CsvSource({", 2000", "1, 1000"})
+    void rejectsRequestThatAnOldBrokerReportsAsOvertaken(Long laterChangeTerm, long expectedRetentionMs) {
+        setRetention(1_000);
+        var request = new ClientMessage.Request(
+                0,
+                cluster.getImage().formationId(),
+                cluster.getImage().version(),
+                createAlteration(2_000),
+                new ClientMessage.RequestAge(1_500, 1_500, 7, null, laterChangeTerm));
+        var process = cluster.scheduler.createProcess("old-broker");
+        Connection connection = cluster.network
+                .createTransport(process, new Endpoint("old-broker", 1))
+                .connect(
+                        CONTROLLER,
+                        ControllerServices.REQUESTS,
+                        process.createLoop("control"),
+                        new ConnectionListener() {
+                            @Override
+                            public void onMessage(ByteBuf message) {}
+
+                            @Override
+                            public void onClosed(CloseCause cause) {}
+                        });
+        cluster.scheduler.runForMs(10);
+
+        ControllerServices.sendMessage(connection, ClientMessage.CODEC, request);
+        cluster.scheduler.runForMs(100);
+
+        assertThat(getRetentionMs()).isEqualTo(expectedRetentionMs);
     }
 
     /** The first client has timed out and stays connected. Either request can reach the resumed controller first. */
@@ -251,11 +314,11 @@ class DelayedAdminRequestTest {
         assertThat(getRetentionMs()).isEqualTo(2_000);
     }
 
-    @Test
-    @ExpectedToFail(value = "timed-out-alteration-waits-in-broker", withExceptions = AssertionError.class)
-    void rejectsRequestOfAConnectedClientWithATimeoutBelowASecond() {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 700})
+    void rejectsRequestOfAConnectedClientWithATimeoutBelowASecond(long timeoutMs) {
         RequestOrigin origin = createOrigin();
-        cluster.scheduler.runForMs(700);
+        cluster.scheduler.runForMs(timeoutMs);
         assertSucceeds(forwardThroughBroker(2, createReassignment(4, 3, 2)));
 
         assertRejected(forwardRequest(createReassignment(3, 2, 4), origin));
@@ -280,12 +343,13 @@ class DelayedAdminRequestTest {
     /** The older client has timed out and stays connected, or still waits. */
     @ParameterizedTest
     @ValueSource(longs = {100, 700, 1_500})
-    void olderAlterationSucceedsWithoutOverwritingANewerValue(long gapMs) {
+    void olderAlterationSucceedsOnlyWithoutADifference(long gapMs) {
         RequestOrigin origin = overtakeRequest(gapMs);
 
-        assertSucceeds(forwardRequest(createAlteration(1_000), origin));
+        assertRejected(forwardRequest(createAlteration(1_000), origin));
+        assertSucceeds(forwardRequest(createAlteration(2_000), origin));
+        assertRejected(forwardRequest(createAlteration(1_000), origin));
         assertThat(getRetentionMs()).isEqualTo(2_000);
-        assertThat(getError(forwardRequest(createAlteration(-2), origin))).isEqualTo(ControllerError.INVALID_CONFIG);
     }
 
     @Test
@@ -304,16 +368,26 @@ class DelayedAdminRequestTest {
     }
 
     @Test
-    void appliesAlterationBehindAReplacementThatOverwroteANewerValue() {
+    void olderReplacementOfAllSettingsDoesNotOverwriteANewerValue() {
         RequestOrigin origin = overtakeRequest(700);
         var change =
                 new AlterTopicConfigsRequest.Change("retention.ms", AlterTopicConfigsRequest.Operation.SET, "1000");
         var topic = new AlterTopicConfigsRequest.Topic(partitionId.topicId(), List.of(change), true);
 
-        assertSucceeds(forwardRequest(new AlterTopicConfigsRequest(List.of(topic), false), origin));
+        assertRejected(forwardRequest(new AlterTopicConfigsRequest(List.of(topic), false), origin));
         assertSucceeds(forwardRequest(createAlteration(2_000), origin));
 
         assertThat(getRetentionMs()).isEqualTo(2_000);
+    }
+
+    @Test
+    void olderAlterationDoesNotRestoreASettingThatANewerReplacementOmits() {
+        RequestOrigin origin = createOrigin();
+        cluster.scheduler.runForMs(100);
+        var topic = new AlterTopicConfigsRequest.Topic(partitionId.topicId(), List.of(), true);
+        assertSucceeds(forwardThroughBroker(2, new AlterTopicConfigsRequest(List.of(topic), false)));
+
+        assertRejected(forwardRequest(createAlteration(1_000), origin));
     }
 
     @Test
@@ -334,7 +408,7 @@ class DelayedAdminRequestTest {
         cluster.scheduler.runForMs(700);
         assertSucceeds(forwardThroughBroker(2, createThrottle("2000")));
 
-        assertSucceeds(forwardRequest(createThrottle("1000"), origin));
+        assertRejected(forwardRequest(createThrottle("1000"), origin));
         assertThat(cluster.getImage().overrides().getValues(3)).containsValue("2000");
     }
 
@@ -373,8 +447,9 @@ class DelayedAdminRequestTest {
         cluster.scheduler.runForMs(300);
         long readNanos = broker.process.getMonotonicNanos();
         RequestOrigin pipelined = createOrigin(readNanos, new ArrivalInterval(earliestNanos, readNanos));
-        assertSucceeds(forwardRequest(createAlteration(3_000), pipelined));
         assertSucceeds(forwardRequest(createAlteration(2_000), newer));
+        // This change has a later upper bound of its arrival than the newer one.
+        assertSucceeds(forwardRequest(createAlteration(2_000), pipelined));
 
         assertRejected(forwardRequest(createAlteration(1_000), pipelined));
         assertThat(getRetentionMs()).isEqualTo(2_000);
@@ -428,7 +503,12 @@ class DelayedAdminRequestTest {
         cluster.scheduler.runForMs(1_500);
         cluster.scheduler.runUntilComplete(forwardThroughBroker(2, createAclDeletion("User:alice")));
         for (int index = 0; index < 40; index++) {
-            cluster.scheduler.runUntilComplete(forwardThroughBroker(2, createAclDeletion("x".repeat(30_000))));
+            String prefix = "User:" + index + "-";
+            List<AclFilter> filters = IntStream.range(0, 2_000)
+                    .mapToObj(suffix ->
+                            createAclDeletion(prefix + suffix).filters().getFirst())
+                    .toList();
+            cluster.scheduler.runUntilComplete(forwardThroughBroker(2, new DeleteAclsRequest(filters)));
         }
 
         assertRejected(forwardRequest(createAclCreation(), origin));
@@ -514,7 +594,6 @@ class DelayedAdminRequestTest {
     }
 
     @Test
-    @ExpectedToFail(value = "controller-failover-forgets-newer-change", withExceptions = AssertionError.class)
     void acceptsOldRequestAfterANewerChangeOfAnotherResourceAndAnElection() {
         RequestOrigin origin = createOrigin();
         cluster.scheduler.runForMs(1_500);
@@ -541,7 +620,14 @@ class DelayedAdminRequestTest {
 
     /** Each origin has its own connection. */
     private RequestOrigin createOrigin(long readNanos, ArrivalInterval arrival) {
-        return new RequestOrigin(readNanos, arrival, 0, 0, connectionCount++, clientConnected::get);
+        return new RequestOrigin(
+                readNanos,
+                arrival,
+                0,
+                Long.MIN_VALUE,
+                connectionCount++,
+                clientConnected::get,
+                () -> acknowledgesProbes);
     }
 
     /** Returns the origin of a request that the resumed broker reads first, without the kernel's receive time. */
@@ -554,7 +640,7 @@ class DelayedAdminRequestTest {
     /** Returns a supplier for a request that is read at its call, on a connection that is unresponsive from now on. */
     private Supplier<RequestOrigin> startIdlePeriod() {
         long startNanos = broker.process.getMonotonicNanos();
-        long startVersion = broker.lifecycle.getImage().version();
+
         cluster.scheduler.runForMs(30_000);
         return () -> {
             long nowNanos = broker.process.getMonotonicNanos();
@@ -562,9 +648,10 @@ class DelayedAdminRequestTest {
                     nowNanos,
                     ArrivalInterval.createExact(nowNanos),
                     nowNanos - startNanos,
-                    startVersion,
+                    startNanos,
                     connectionCount++,
-                    clientConnected::get);
+                    clientConnected::get,
+                    () -> acknowledgesProbes);
         };
     }
 

@@ -57,8 +57,7 @@ final class GroupCoordinator {
     private final ClusterClock clock;
     private final GroupMemory.Reservation storeMemory;
     private @Nullable Leadership leadership;
-    private boolean wasLeader;
-    private boolean hasResigned;
+
     private boolean refreshScheduled;
     private int lossReportedEpoch = -1;
     private int replayedForcedElectionEpoch = -1;
@@ -83,7 +82,9 @@ final class GroupCoordinator {
         this.replayer = new GroupLogReplayer(partition);
         this.writer = new LogWriter(partition, loop, config.commitTimeoutMs());
         this.reads = new ReadQueue(partition, loop, writer, config.commitTimeoutMs());
-        this.lateCommits = new LateCommitFilter(loop, clock, replayer);
+        this.lateCommits = new LateCommitFilter(loop, replayer, this::checkCoordinator, config.commitTimeoutMs());
+        replayer.setOffsetChangeListener(lateCommits::recordReplay);
+        writer.setChangeListener(lateCommits::recordAppend);
         // With a queue of their own, heartbeats do not wait behind a read that waits for a write.
         this.replies = new ConfirmedResponses(
                 partition, loop, new ReadQueue(partition, loop, writer, config.commitTimeoutMs()));
@@ -119,13 +120,14 @@ final class GroupCoordinator {
             BiConsumer<Leadership, Consumer<T>> request,
             Function<GroupError, T> createFailure,
             Consumer<T> callback) {
-        Runnable onAdmitted =
-                () -> respondToRequest(loop.getClock().getMonotonicNanos(), request, createFailure, result -> {
-                    lateCommits.completeWrite(write);
-                    callback.accept(result);
-                });
         lateCommits.submitWrite(
-                write, onAdmitted, () -> callback.accept(createFailure.apply(GroupError.COORDINATOR_NOT_AVAILABLE)));
+                write,
+                () -> respondToRequest(loop.getClock().getMonotonicNanos(), request, createFailure, callback),
+                error -> callback.accept(createFailure.apply(error)));
+    }
+
+    private GroupError checkCoordinator() {
+        return refreshState() && leadership != null ? GroupError.NONE : getRejectionError();
     }
 
     /**
@@ -199,13 +201,7 @@ final class GroupCoordinator {
 
     /** Follows the replica's role and log. Returns whether every committed entry is applied. */
     private boolean refreshState() {
-        if (wasLeader && !isLeader()) {
-            hasResigned = true;
-        } else if (hasResigned && !wasLeader && isLeader()) {
-            lateCommits.recordReelection();
-        }
-        wasLeader = isLeader();
-        boolean eligible = wasLeader && partition.isEpochMarkerCommitted();
+        boolean eligible = isLeader() && partition.isEpochMarkerCommitted();
         if (leadership != null
                 && (!eligible || leadership.leaderEpoch() != partition.getInfo().leaderEpoch())) {
             LOG.debug(

@@ -2,11 +2,10 @@ package io.runflat.groups;
 
 import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
+import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.groups.LateCommitFilter.Write;
-import io.runflat.groups.LateCommitFilter.WriteKind;
 import io.runflat.groups.listing.GroupLister;
 import io.runflat.groups.logstart.LogStartLookup;
-import io.runflat.groups.model.CommitOrigin;
 import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.CoordinatorLookup;
 import io.runflat.groups.model.GroupConfig;
@@ -144,14 +143,15 @@ public final class GroupCoordinators {
     }
 
     /** Completes once the accepted offsets are committed, which they are atomically. */
-    public void commitOffsets(CommitRequest request, CommitOrigin origin, Consumer<ItemErrors<PartitionId>> callback) {
+    public void commitOffsets(CommitRequest request, RequestOrigin origin, Consumer<ItemErrors<PartitionId>> callback) {
         submitWrite(
                 new Write(
-                        WriteKind.COMMIT,
                         request.groupId(),
-                        request.generation(),
-                        request.offsets().keySet(),
-                        origin),
+                        OffsetResources.createCommit(
+                                request.groupId(), request.offsets().keySet()),
+                        origin,
+                        /* isMember= */ request.generation() >= 0,
+                        /* needsConnection= */ false),
                 (leader, reply) -> leader.offsets().commitOffsets(request, reply),
                 ItemErrors::createUniform,
                 callback);
@@ -205,14 +205,14 @@ public final class GroupCoordinators {
     public void deleteOffsets(
             String groupId,
             List<PartitionId> partitions,
-            CommitOrigin origin,
+            RequestOrigin origin,
             Consumer<ItemErrors<PartitionId>> callback) {
         if (groupId.isEmpty()) {
             rejectRequest(GroupError.INVALID_GROUP_ID, error -> callback.accept(ItemErrors.createUniform(error)));
             return;
         }
         submitWrite(
-                new Write(WriteKind.OFFSET_DELETION, groupId, /* generation= */ -1, partitions, origin),
+                Write.createDeletion(groupId, OffsetResources.createOffsetDeletion(groupId, partitions), origin),
                 (leader, reply) -> leader.offsets().deleteOffsets(groupId, partitions, reply),
                 ItemErrors::createUniform,
                 callback);
@@ -227,9 +227,9 @@ public final class GroupCoordinators {
     }
 
     /** Deletes an empty group with its offsets. */
-    public void deleteGroup(String groupId, CommitOrigin origin, Consumer<GroupError> callback) {
+    public void deleteGroup(String groupId, RequestOrigin origin, Consumer<GroupError> callback) {
         submitWrite(
-                new Write(WriteKind.GROUP_DELETION, groupId, /* generation= */ -1, List.of(), origin),
+                Write.createDeletion(groupId, OffsetResources.createGroupDeletion(groupId), origin),
                 (leader, reply) -> leader.groups().deleteGroup(groupId, reply),
                 Function.identity(),
                 callback);

@@ -1,226 +1,200 @@
 package io.runflat.groups;
 
-import io.runflat.common.ClusterClock;
 import io.runflat.common.EventLoop;
-import io.runflat.common.LatestTimes;
-import io.runflat.common.PartitionId;
+import io.runflat.control.log.AdminChange;
+import io.runflat.control.ordering.ChangeHistory;
+import io.runflat.control.ordering.ChangeHistory.Decision;
+import io.runflat.control.ordering.ResourceAccess;
 import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.groups.log.GroupLogReplayer;
+import io.runflat.groups.log.LogEntry.Change;
+import io.runflat.groups.log.LogEntry.Membership;
 import io.runflat.groups.log.StoredGroup;
-import io.runflat.groups.model.CommitOrigin;
-import io.runflat.groups.model.CommitPeriod;
+import io.runflat.groups.model.GroupError;
 import java.util.ArrayDeque;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a commit or deletion of offsets that its client has abandoned from overwriting a later one. Such a write has no
- * sequence number, but it was sent during its connection's idle time. If another connection has written one of its
- * offsets since that started, it is applied only if its client still waits for it. Owned by the shard's event loop.
+ * Keeps a commit or deletion of offsets that its client has abandoned from overwriting a later one, by the rule of
+ * {@link ChangeHistory}. Owned by the shard's event loop.
  */
 final class LateCommitFilter {
-    private static final int MAX_DELETION_TIME_COUNT = 1_024;
+    /** For deleted and new offsets. */
+    private static final int MIN_HISTORY_CAPACITY = 4_096;
 
-    enum WriteKind {
-        COMMIT,
-        OFFSET_DELETION,
-        GROUP_DELETION
+    /** Below the estimated heap of a stored offset, so that the history has capacity for all of them. */
+    private static final int STORE_BYTES_PER_RESOURCE = 192;
+
+    /** @param needsConnection false for a commit: a consumer may exit without waiting for its last one */
+    record Write(
+            String groupId, ResourceAccess access, RequestOrigin origin, boolean isMember, boolean needsConnection) {
+        static Write createDeletion(String groupId, ResourceAccess access, RequestOrigin origin) {
+            return new Write(groupId, access, origin, /* isMember= */ false, /* needsConnection= */ true);
+        }
     }
 
-    /**
-     * {@code partitionIds} is empty for {@link WriteKind#GROUP_DELETION}. {@code generation} is negative unless a
-     * member commits.
-     */
-    record Write(
-            WriteKind kind,
-            String groupId,
-            int generation,
-            Collection<PartitionId> partitionIds,
-            CommitOrigin origin) {}
+    private static final class QueuedWrite {
+        final Write write;
+        final Runnable onAdmitted;
+        final Consumer<GroupError> onRejected;
+        boolean isHeld;
+        long holdStartNanos;
 
-    private record QueuedWrite(Write write, Runnable onAdmitted, Runnable onDropped) {}
-
-    private record OffsetKey(String groupId, PartitionId partitionId) {}
+        QueuedWrite(Write write, Runnable onAdmitted, Consumer<GroupError> onRejected) {
+            this.write = write;
+            this.onAdmitted = onAdmitted;
+            this.onRejected = onRejected;
+        }
+    }
 
     private final EventLoop loop;
-    private final ClusterClock clock;
     private final GroupLogReplayer replayer;
+    private final Supplier<GroupError> checkCoordinator;
+    private final long maxHoldNanos;
+    private final ChangeHistory history = new ChangeHistory();
 
-    /** By connection: a conflicting write that waits for a possible close, and the writes behind it. */
-    private final IdentityHashMap<CommitPeriod, Queue<QueuedWrite>> heldWrites = new IdentityHashMap<>();
+    /** By connection ID: a held write, and the writes behind it. */
+    private final Map<Long, Queue<QueuedWrite>> queues = new HashMap<>();
 
-    /** The last admitted commit of each offset, until the store has it. */
-    private final Map<OffsetKey, CommitOrigin> incompleteCommits = new HashMap<>();
+    /** By checked resource: the held writes. Newer writes wait for them, or a busy connection would starve them. */
+    private final Map<Long, List<QueuedWrite>> heldWrites = new HashMap<>();
 
-    /** By group ID: the cluster time of the last admitted deletion, which leaves no timestamp in the store. */
-    private final LatestTimes deletionTimes = new LatestTimes(MAX_DELETION_TIME_COUNT);
+    private @Nullable Write runningWrite;
+    private int lastWriteEpoch = GroupLogReplayer.NO_LEADER_EPOCH;
 
-    private final LastWriters lastWriters = new LastWriters();
-
-    /** Another coordinator may have deleted any offset before this cluster time. */
-    private long reelectionTimeMs = Long.MIN_VALUE;
-
-    LateCommitFilter(EventLoop loop, ClusterClock clock, GroupLogReplayer replayer) {
+    /** @param checkCoordinator replays the log, and returns {@link GroupError#NONE} if this replica can then write */
+    LateCommitFilter(EventLoop loop, GroupLogReplayer replayer, Supplier<GroupError> checkCoordinator, int maxHoldMs) {
         this.loop = loop;
-        this.clock = clock;
         this.replayer = replayer;
+        this.checkCoordinator = checkCoordinator;
+        this.maxHoldNanos = TimeUnit.MILLISECONDS.toNanos(maxHoldMs);
     }
 
-    /** Runs exactly one of the two actions. {@link #completeWrite} must follow {@code onAdmitted}. */
-    void submitWrite(Write write, Runnable onAdmitted, Runnable onDropped) {
-        CommitPeriod connection = write.origin().period();
-        Queue<QueuedWrite> queue = heldWrites.computeIfAbsent(connection, _ -> new ArrayDeque<>());
-        queue.add(new QueuedWrite(write, onAdmitted, onDropped));
+    /** Runs exactly one of the two actions. {@code onAdmitted} must append its change inline. */
+    void submitWrite(Write write, Runnable onAdmitted, Consumer<GroupError> onRejected) {
+        long connectionId = write.origin().connectionId();
+        Queue<QueuedWrite> queue = queues.computeIfAbsent(connectionId, _ -> new ArrayDeque<>());
+        queue.add(new QueuedWrite(write, onAdmitted, onRejected));
         if (queue.size() == 1) {
-            drainQueue(connection, queue);
+            drainQueue(connectionId, queue);
         }
     }
 
-    /** Call when this replica leads again after a resignation. */
-    void recordReelection() {
-        reelectionTimeMs = clock.estimateWriteTimeMs();
-    }
-
-    void completeWrite(Write write) {
-        for (PartitionId partitionId : write.partitionIds()) {
-            incompleteCommits.remove(new OffsetKey(write.groupId(), partitionId), write.origin());
+    /** Call for each change that this replica appends. A write that the group rejects appends none. */
+    void recordAppend(Change change) {
+        lastWriteEpoch = change.leaderEpoch();
+        if (change.change() instanceof Membership membership) {
+            StoredGroup stored = replayer.getStore().findGroup(membership.groupId());
+            if (stored == null || stored.getMembership().generation() != membership.generation()) {
+                history.recordChange(
+                        List.of(OffsetResources.getGenerationId(membership.groupId())),
+                        AdminChange.UNKNOWN_CONNECTION_ID,
+                        getNowNanos(),
+                        getHistoryCapacity());
+            }
+        } else if (runningWrite != null) {
+            RequestOrigin origin = runningWrite.origin();
+            history.recordChange(
+                    runningWrite.access().changedIds(),
+                    origin.connectionId(),
+                    origin.arrival().latestNanos(),
+                    getHistoryCapacity());
         }
     }
 
-    private void drainQueue(CommitPeriod connection, Queue<QueuedWrite> queue) {
+    /** See {@link GroupLogReplayer#setOffsetChangeListener}. Only the appending coordinator keeps the resources. */
+    void recordReplay(int leaderEpoch) {
+        if (leaderEpoch != lastWriteEpoch || leaderEpoch == GroupLogReplayer.NO_LEADER_EPOCH) {
+            history.recordChangeOfAllResources(AdminChange.UNKNOWN_CONNECTION_ID, getNowNanos());
+        }
+    }
+
+    private void drainQueue(long connectionId, Queue<QueuedWrite> queue) {
         while (!queue.isEmpty()) {
             QueuedWrite queued = queue.element();
-            Write write = queued.write();
-            RequestOrigin request = write.origin().request();
-            boolean connected = request.isConnected().getAsBoolean();
-            // A client that has closed may have received none of the responses that shortened the idle time.
-            long earliestSendMs = Math.max(
-                    connected ? getIdleStartMs(request) : connection.getIdleStartMs(), getMinSendTimeMs(write));
-            boolean conflicting = hasConflict(write, earliestSendMs);
-            long delayNanos = request.getCloseDeadlineNanos() - loop.getClock().getMonotonicNanos();
-            // A consumer may exit without waiting for its last commit. An admin client waits for its deletion.
-            boolean needsConnection = conflicting || write.kind() != WriteKind.COMMIT;
-            if (needsConnection && (!connected || isOvertaken(write))) {
-                queued.onDropped().run();
-            } else if (conflicting && delayNanos > 0) {
-                loop.scheduleNanos(delayNanos, () -> drainQueue(connection, queue));
+            GroupError error = checkCoordinator.get();
+            Decision decision = error == GroupError.NONE ? decideWrite(queued) : Decision.REJECT;
+            if (decision == Decision.AWAIT_CONFIRMATION) {
+                holdWrite(queued, () -> drainQueue(connectionId, queue));
                 return;
+            }
+            releaseWrite(queued);
+            if (decision == Decision.APPLY) {
+                runningWrite = queued.write;
+                queued.onAdmitted.run();
+                runningWrite = null;
             } else {
-                admitWrite(write, queued.onAdmitted());
+                queued.onRejected.accept(error == GroupError.NONE ? GroupError.COORDINATOR_NOT_AVAILABLE : error);
             }
             queue.remove();
         }
-        heldWrites.remove(connection);
+        queues.remove(connectionId);
     }
 
-    private void admitWrite(Write write, Runnable onAdmitted) {
-        long monotonicStartMs = loop.getClock().getMonotonicMs();
-        long startMs = clock.estimateWriteTimeMs();
-        if (write.kind() == WriteKind.COMMIT) {
-            for (PartitionId partitionId : write.partitionIds()) {
-                incompleteCommits.put(new OffsetKey(write.groupId(), partitionId), write.origin());
-            }
-        } else {
-            deletionTimes.recordTime(write.groupId(), startMs);
+    private Decision decideWrite(QueuedWrite queued) {
+        Write write = queued.write;
+        RequestOrigin origin = write.origin();
+        long nowNanos = getNowNanos();
+        if (write.needsConnection() && !origin.isConnected().getAsBoolean()) {
+            return Decision.REJECT;
         }
-        onAdmitted.run();
-        long endMs = clock.estimateWriteTimeMs();
-        var writer = LastWriters.Writer.createBetween(
-                write.origin().period(), startMs, endMs, loop.getClock().getMonotonicMs() - monotonicStartMs);
-        writer.connection().addCommit(getIdleStartMs(write.origin().request()), writer.startMs(), writer.endMs());
-        if (write.kind() == WriteKind.COMMIT) {
-            for (PartitionId partitionId : write.partitionIds()) {
-                lastWriters.recordWriter(write.groupId(), partitionId, writer);
-            }
-        } else {
-            lastWriters.recordWriter(write.groupId(), null, writer);
+        if (write.isMember()) {
+            // A member cannot commit in a generation before its start, on whichever connection it has joined.
+            origin = origin.raiseMinSendTime(
+                    history.getChangeTimeNanos(OffsetResources.getGenerationId(write.groupId())));
         }
-    }
-
-    /**
-     * Returns whether {@code write} has waited in this broker during a newer one. Its client may have timed out without
-     * closing.
-     */
-    private boolean isOvertaken(Write write) {
-        long concurrencyEndMs = toClusterTimeMs(write.origin().request().getConcurrencyEndNanos());
-        return clock.estimateWriteTimeMs() > concurrencyEndMs && hasConflict(write, concurrencyEndMs);
-    }
-
-    /** A member cannot commit in a generation before its start, on whichever connection it has joined. */
-    private long getMinSendTimeMs(Write write) {
-        long minSendTimeMs = toClusterTimeMs(write.origin().minSendTimeNanos());
-        StoredGroup stored = replayer.getStore().findGroup(write.groupId());
-        if (stored == null || stored.getMembership().generation() != write.generation()) {
-            return minSendTimeMs;
+        Decision decision = history.decideRequest(origin, write.access().checkedIds(), nowNanos);
+        if (decision == Decision.AWAIT_CONFIRMATION
+                && queued.isHeld
+                && nowNanos - queued.holdStartNanos > maxHoldNanos) {
+            return Decision.REJECT;
         }
-        Long generationStartMs = stored.getMembership().generationStartMs();
-        // The start is in the future if the cluster time has been corrected backward.
-        return generationStartMs == null || generationStartMs > clock.estimateWriteTimeMs()
-                ? minSendTimeMs
-                : Math.max(minSendTimeMs, generationStartMs);
+        return decision == Decision.APPLY && overtakesHeldWrite(write) ? Decision.AWAIT_CONFIRMATION : decision;
     }
 
-    private long getIdleStartMs(RequestOrigin request) {
-        return toClusterTimeMs(request.readTimeNanos() - request.idleTimeNanos());
+    private boolean overtakesHeldWrite(Write write) {
+        long arrivalNanos = write.origin().arrival().latestNanos();
+        return !heldWrites.isEmpty()
+                && write.access().changedIds().stream()
+                        .flatMap(id -> heldWrites.getOrDefault(id, List.of()).stream())
+                        .anyMatch(held -> held.write.origin().arrival().latestNanos() < arrivalNanos);
     }
 
-    private long toClusterTimeMs(long monotonicNanos) {
-        long ageNanos = loop.getClock().getMonotonicNanos() - monotonicNanos;
-        return clock.estimateWriteTimeMs() - TimeUnit.NANOSECONDS.toMillis(ageNanos);
-    }
-
-    /**
-     * Returns whether {@code write} could overwrite what another connection is writing, or has written after
-     * {@code sinceMs}.
-     */
-    private boolean hasConflict(Write write, long sinceMs) {
-        String groupId = write.groupId();
-        StoredGroup stored = replayer.getStore().findGroup(groupId);
-        if (write.kind() == WriteKind.GROUP_DELETION) {
-            return incompleteCommits.keySet().stream()
-                            .anyMatch(key -> key.groupId().equals(groupId) && hasForeignCommit(key, write))
-                    || (stored != null
-                            && stored.getOffsets().stream()
-                                    .anyMatch(offset -> isConflictingTime(
-                                            write, offset.partitionId(), offset.commitTimestampMs(), sinceMs)));
-        }
-        if (write.kind() == WriteKind.COMMIT
-                && (isConflictingTime(write, null, deletionTimes.getLatestTimeMs(groupId), sinceMs)
-                        || (reelectionTimeMs > sinceMs
-                                && (stored == null
-                                        || !write.partitionIds().stream().allMatch(stored::hasOffset))))) {
-            return true;
-        }
-        for (PartitionId partitionId : write.partitionIds()) {
-            if (hasForeignCommit(new OffsetKey(groupId, partitionId), write)
-                    || (stored != null
-                            && stored.hasCommitAt(
-                                    partitionId, timeMs -> isConflictingTime(write, partitionId, timeMs, sinceMs)))) {
-                return true;
+    private void holdWrite(QueuedWrite queued, Runnable retry) {
+        if (!queued.isHeld) {
+            queued.isHeld = true;
+            queued.holdStartNanos = getNowNanos();
+            for (Long id : queued.write.access().checkedIds()) {
+                heldWrites.computeIfAbsent(id, _ -> new ArrayList<>(1)).add(queued);
             }
         }
-        return false;
+        loop.scheduleMs(RequestOrigin.CONFIRMATION_POLL_MS, retry);
     }
 
-    /**
-     * {@code timeMs} is that of the last commit of {@code partitionId}, or of the group's last deletion if that is
-     * null.
-     */
-    private boolean isConflictingTime(Write write, @Nullable PartitionId partitionId, long timeMs, long sinceMs) {
-        return timeMs > sinceMs
-                && !lastWriters.isOwnWrite(
-                        write.groupId(), partitionId, write.origin().period(), timeMs);
+    private void releaseWrite(QueuedWrite queued) {
+        if (queued.isHeld) {
+            for (Long id : queued.write.access().checkedIds()) {
+                heldWrites.computeIfPresent(id, (_, writes) -> {
+                    writes.remove(queued);
+                    return writes.isEmpty() ? null : writes;
+                });
+            }
+        }
     }
 
-    /** Returns whether the offset has an incomplete commit from another connection than that of {@code write}. */
-    @SuppressWarnings("ReferenceEquality")
-    private boolean hasForeignCommit(OffsetKey key, Write write) {
-        CommitOrigin incomplete = incompleteCommits.get(key);
-        return incomplete != null && incomplete.period() != write.origin().period();
+    private long getHistoryCapacity() {
+        return MIN_HISTORY_CAPACITY + replayer.getStore().getHeapBytes() / STORE_BYTES_PER_RESOURCE;
+    }
+
+    private long getNowNanos() {
+        return loop.getClock().getMonotonicNanos();
     }
 }

@@ -12,8 +12,6 @@ import io.runflat.control.protocol.ControllerRequest;
 import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.control.protocol.Outcome;
 import io.runflat.control.protocol.RequestOrigin;
-import io.runflat.groups.model.CommitOrigin;
-import io.runflat.groups.model.CommitPeriod;
 import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.CommittedOffset;
 import io.runflat.groups.model.GroupConfig;
@@ -83,7 +81,7 @@ public final class GroupCluster {
     private final Map<Integer, ClusterImage> frozenImages = new TreeMap<>();
     private final Set<Integer> fencedIds = new HashSet<>();
     private final Map<Integer, Impairment> impairments = new TreeMap<>();
-    private final CommitPeriod commitPeriod = new CommitPeriod();
+
     private final List<FakeShard> shards = new ArrayList<>();
     private final SimulatedNetwork network;
     private boolean hasOfflinePartition;
@@ -268,15 +266,15 @@ public final class GroupCluster {
     }
 
     /** All commits come from one connection that stays open. */
-    CommitOrigin createOrigin() {
-        RequestOrigin request = createRequestOrigin(log.getInfo().leader());
-        return new CommitOrigin(request, commitPeriod, request.acceptTimeNanos());
+    RequestOrigin createOrigin() {
+        return createRequestOrigin(log.getInfo().leader());
     }
 
     /** Each broker's monotonic clock has its own origin. */
     private RequestOrigin createRequestOrigin(int brokerId) {
         long nowNanos = processes.get(brokerId).getMonotonicNanos();
-        return new RequestOrigin(nowNanos, ArrivalInterval.createExact(nowNanos), 0, 0, nowNanos, () -> true);
+        return new RequestOrigin(
+                nowNanos, ArrivalInterval.createExact(nowNanos), 0, nowNanos, 1, () -> true, () -> true);
     }
 
     /** Commits as a client that is not a member. */

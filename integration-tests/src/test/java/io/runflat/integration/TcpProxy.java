@@ -1,14 +1,17 @@
 package io.runflat.integration;
 
+import io.runflat.local.Waits;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.time.Duration;
 
 /** Forwards connections to a loopback port. After {@link #blockTraffic} it discards all data. */
 final class TcpProxy implements AutoCloseable {
     private final LoopbackServer server;
     private final int targetPort;
     private volatile boolean blocked;
+    private volatile Duration delay = Duration.ZERO;
 
     TcpProxy(int targetPort) throws IOException {
         this.targetPort = targetPort;
@@ -17,6 +20,11 @@ final class TcpProxy implements AutoCloseable {
 
     int getPort() {
         return server.getPort();
+    }
+
+    /** Each read waits this long before its write, in both directions. */
+    void setDelay(Duration delay) {
+        this.delay = delay;
     }
 
     void blockTraffic() {
@@ -43,6 +51,9 @@ final class TcpProxy implements AutoCloseable {
             destination.setTcpNoDelay(true);
             byte[] buffer = new byte[64 * 1024];
             for (int byteCount; (byteCount = source.getInputStream().read(buffer)) >= 0; ) {
+                if (delay.isPositive()) {
+                    Waits.sleepFor(delay);
+                }
                 if (!blocked) {
                     destination.getOutputStream().write(buffer, 0, byteCount);
                 }

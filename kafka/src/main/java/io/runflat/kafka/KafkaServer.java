@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.runflat.common.Clock;
 import io.runflat.common.SocketPollTracker;
 import io.runflat.kafka.admin.AclApis;
 import io.runflat.kafka.admin.AlterConfigsApis;
@@ -18,6 +19,7 @@ import io.runflat.kafka.admin.TopicApis;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.config.KafkaServerConfig;
+import io.runflat.kafka.connection.ArrivalBarrier;
 import io.runflat.kafka.connection.ClientConnection;
 import io.runflat.kafka.connection.ConnectionHandler;
 import io.runflat.kafka.connection.ConnectionLimits;
@@ -40,6 +42,7 @@ import io.runflat.kafka.security.ClientSecurity;
 import io.runflat.kafka.security.ClientSession;
 import io.runflat.kafka.security.ParameterForms;
 import io.runflat.lifecycle.ControllerChannel;
+import io.runflat.lifecycle.MetadataListener;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
 import io.runflat.storage.DataDirectory;
@@ -48,6 +51,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,7 +63,8 @@ public final class KafkaServer implements AutoCloseable {
 
     private final Shards shards;
     private final List<ConnectionPacer> pacers;
-    private final List<SocketPollTracker> pollTrackers;
+    private final ArrivalBarrier arrivalBarrier;
+    private final AtomicLong lastConnectionId = new AtomicLong(Long.MIN_VALUE);
     private final ApiRegistry registry;
     private final RequestMetrics metrics = new RequestMetrics();
     private final ConnectionLimits limits;
@@ -100,9 +105,9 @@ public final class KafkaServer implements AutoCloseable {
         this.pacers = shards.getShards().stream()
                 .map(shard -> new ConnectionPacer(shard.getLoop()))
                 .toList();
-        this.pollTrackers = shards.getShards().stream()
+        this.arrivalBarrier = new ArrivalBarrier(shards.getShards().stream()
                 .map(shard -> new SocketPollTracker(shard.getLoop()))
-                .toList();
+                .toList());
         Workers workers = new Workers(
                 shards.getShards().stream().map(Shard::getLoop).toList(),
                 environment.workerLoopFactory(),
@@ -152,13 +157,24 @@ public final class KafkaServer implements AutoCloseable {
             var _ = channel.close();
             return;
         }
+        long nowNanos = shard.getLoop().getClock().getMonotonicNanos();
+        // Brokers accept no two connections in the same nanosecond of their unrelated clocks.
+        long connectionId = lastConnectionId.updateAndGet(lastId -> Math.max(lastId + 1, nowNanos));
         ClientConnection connection = new ClientConnection(
-                channel, listenerName, shard, pollTrackers.get(shardIndex), limits, session, metrics);
+                channel, listenerName, connectionId, shard, arrivalBarrier, limits, session, metrics);
         channel.pipeline().addLast(new ConnectionHandler(connection, registry, pacers.get(shardIndex)));
         channels.add(channel);
         if (draining) {
             var _ = channel.close();
         }
+    }
+
+    /**
+     * The controller acknowledges an admin change only after this listener has applied it; see {@link ArrivalBarrier}.
+     */
+    public MetadataListener getMetadataListener() {
+        Clock clock = shards.getShards().getFirst().getLoop().getClock();
+        return (_, onApplied) -> arrivalBarrier.runAfterPolls(clock.getMonotonicNanos(), onApplied);
     }
 
     public RequestMetrics getMetrics() {
@@ -197,7 +213,7 @@ public final class KafkaServer implements AutoCloseable {
     @Override
     public void close() {
         var _ = channels.close();
-        pollTrackers.forEach(SocketPollTracker::close);
+        arrivalBarrier.close();
         producerIds.stopPrefetching();
     }
 }

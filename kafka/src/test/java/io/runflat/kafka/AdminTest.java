@@ -11,10 +11,12 @@ import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.control.protocol.DeleteTopicsRequest;
 import io.runflat.control.protocol.ElectLeadersRequest;
 import io.runflat.control.protocol.Outcome;
+import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.kafka.protocol.ControllerErrors;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -150,6 +152,24 @@ class AdminTest {
         broker.scheduler.runForMs(7_000);
 
         assertThat(broker.forwardedOrigins.get(1).arrival()).isEqualTo(ArrivalInterval.createExact(sendTimeNanos));
+    }
+
+    /** The requests wait for each other, and together exceed the receive window. */
+    @Test
+    void requestsOfABusyConnectionKeepTheirOwnArrivalTimes() {
+        var request = new DeleteTopicsRequestData()
+                .setTopicNames(List.of("events", "x".repeat(20_000)))
+                .setTimeoutMs(0);
+        List<ArrivalInterval> expectedArrivals = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            assertThat(client.channel.config().isAutoRead()).isTrue();
+            expectedArrivals.add(ArrivalInterval.createExact(broker.process.getMonotonicNanos()));
+            client.sendAsSocketRead(client.encodeRequest(request, 4), 1 << 16);
+            broker.scheduler.runForMs(900);
+        }
+        broker.scheduler.runForMs(60_000);
+
+        assertThat(broker.forwardedOrigins).map(RequestOrigin::arrival).isEqualTo(expectedArrivals);
     }
 
     /** The first read ends {@code extraBytes} into the second request, and leaves {@code freeBytes} of its buffer. */

@@ -3,6 +3,7 @@ package io.runflat.kafka;
 import static io.runflat.groups.GroupCluster.GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.runflat.groups.GroupCluster;
 import java.util.List;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -20,7 +21,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A consumer's commit follows that of another connection, and the consumer does not wait for the response. */
 class CommitOrderTest {
@@ -115,17 +115,81 @@ class CommitOrderTest {
         assertStoredOffset(3);
     }
 
-    @Test
-    @ExpectedToFail(value = "commit-after-takeover-is-dropped", withExceptions = AssertionError.class)
-    void storesTheOnlyCommitOfAManuallyAssignedConsumerThatExitsWithoutWaiting() {
-        predecessor.commitOffset(1);
-        consumer.sendOffsetFetch();
-        consumer.receiveOffset();
-        cluster.runForMs(2_000);
-
-        consumer.sendCommit(2);
+    /**
+     * A protocol limit. In both histories the broker reads an OffsetFetch after the other commit, and later a commit
+     * and the close. The consumer sent them at that time, or the network has delayed them since before that commit.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dropsTheOnlyCommitOfAManuallyAssignedConsumerThatExitsWithoutWaiting(boolean isDelayed) {
+        if (isDelayed) {
+            byte[] offsetFetch = consumer.client.encodeRequest(consumer.createOffsetFetch(), 7);
+            byte[] commit = consumer.client.encodeRequest(consumer.createCommit(2), 7);
+            predecessor.commitOffset(1);
+            consumer.client.sendBytes(offsetFetch);
+            cluster.runForMs(2_000);
+            consumer.client.sendBytes(commit);
+        } else {
+            predecessor.commitOffset(1);
+            consumer.sendOffsetFetch();
+            consumer.receiveOffset();
+            cluster.runForMs(2_000);
+            consumer.sendCommit(2);
+        }
         consumer.closeConnection();
 
+        assertStoredOffset(1);
+    }
+
+    @Test
+    void storesTheLastCommitOfAManuallyAssignedConsumerThatHasWaitedForAnEarlierOne() {
+        predecessor.commitOffset(1);
+        consumer.commitOffset(2);
+        cluster.runForMs(2_000);
+
+        consumer.sendCommit(3);
+        consumer.closeConnection();
+
+        assertStoredOffset(3);
+    }
+
+    @Test
+    void probesWithTheFirstByteOfTheResponseOnlyAfterAConflict() {
+        predecessor.commitOffset(1);
+        predecessor.sendCommit(2);
+        cluster.runForMs(100);
+        assertThat(predecessor.client.channel.outboundMessages()).hasSize(1);
+
+        consumer.sendCommit(3);
+        cluster.runForMs(100);
+
+        assertThat(consumer.client.channel.outboundMessages()).containsExactly(Unpooled.wrappedBuffer(new byte[1]));
+        consumer.receiveCommitResponse();
+        assertStoredOffset(3);
+    }
+
+    @Test
+    void busyConnectionDoesNotStarveAHeldCommit() {
+        predecessor.commitOffset(1);
+        consumer.sendCommit(2);
+        cluster.runForMs(100);
+        predecessor.sendCommit(3);
+
+        consumer.receiveCommitResponse();
+        predecessor.receiveCommitResponse();
+        assertStoredOffset(3);
+    }
+
+    @Test
+    void commitThatTheGroupRejectsDoesNotDelayOrFailAnother() {
+        consumer.joinGroup();
+        cluster.runForMs(1_000);
+        predecessor.sendCommit(1);
+        predecessor.client.receiveResponse(OffsetCommitResponseData.class);
+
+        consumer.sendCommit(2);
+
+        assertThat(consumer.client.hasResponseWithin(100)).isTrue();
         assertStoredOffset(2);
     }
 
@@ -186,21 +250,27 @@ class CommitOrderTest {
         }
 
         void sendCommit(long offset) {
+            client.sendRequest(createCommit(offset), 7);
+        }
+
+        OffsetCommitRequestData createCommit(long offset) {
             var partition = new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(offset);
             var topic = new OffsetCommitRequestData.OffsetCommitRequestTopic()
                     .setName("orders")
                     .setPartitions(List.of(partition));
-            client.sendRequest(
-                    new OffsetCommitRequestData()
-                            .setGroupId(GROUP_ID)
-                            .setMemberId(memberId)
-                            .setGenerationIdOrMemberEpoch(generation)
-                            .setTopics(List.of(topic)),
-                    7);
+            return new OffsetCommitRequestData()
+                    .setGroupId(GROUP_ID)
+                    .setMemberId(memberId)
+                    .setGenerationIdOrMemberEpoch(generation)
+                    .setTopics(List.of(topic));
         }
 
         void commitOffset(long offset) {
             sendCommit(offset);
+            receiveCommitResponse();
+        }
+
+        void receiveCommitResponse() {
             var topic = client.receiveResponse(OffsetCommitResponseData.class)
                     .topics()
                     .getFirst();
@@ -208,7 +278,11 @@ class CommitOrderTest {
         }
 
         void sendOffsetFetch() {
-            client.sendRequest(new OffsetFetchRequestData().setGroupId(GROUP_ID).setTopics(null), 7);
+            client.sendRequest(createOffsetFetch(), 7);
+        }
+
+        OffsetFetchRequestData createOffsetFetch() {
+            return new OffsetFetchRequestData().setGroupId(GROUP_ID).setTopics(null);
         }
 
         long receiveOffset() {

@@ -9,8 +9,10 @@ import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.control.log.CommittedMetadata;
 import io.runflat.control.log.MetadataLog;
+import io.runflat.control.ordering.ChangeHistory;
 import io.runflat.control.protocol.ClientMessage;
 import io.runflat.control.protocol.ControllerMessage;
+import io.runflat.control.protocol.ControllerRequest;
 import io.runflat.control.protocol.ControllerServices;
 import io.runflat.control.protocol.ControllerStatus;
 import io.runflat.control.protocol.Heartbeat;
@@ -55,7 +57,7 @@ public final class BrokerLifecycle {
     private final Transport transport;
     private final Consumer<String> onFatalError;
     private final CommittedMetadata metadata = new CommittedMetadata();
-    private final AdminChangeTimes adminChangeTimes = new AdminChangeTimes();
+    private final AdminRequestFilter adminRequests;
     private final CompletableFuture<Void> serving = new CompletableFuture<>();
     private final ClusterClock clusterClock;
     private final BrokerDirectories directories;
@@ -109,8 +111,7 @@ public final class BrokerLifecycle {
         this.peerMonitor = new PeerMonitor(identity.brokerId(), loop, transport, clusterClock, publisher);
         this.controllerProber = new ControllerProber(client.getLocator(), loop, transport);
         this.shutdown = new GracefulShutdown(identity.brokerId(), loop);
-        metadata.setAdminChangeListener((term, connectionId) -> adminChangeTimes.recordChange(
-                term, connectionId, controlLoop.getClock().getMonotonicNanos()));
+        this.adminRequests = new AdminRequestFilter(metadata, loop.getClock());
     }
 
     /** Requests wait until {@link #start} has found the active controller. */
@@ -294,8 +295,8 @@ public final class BrokerLifecycle {
         }
 
         @Override
-        public @Nullable Long findTermOfAdminChangeAfter(RequestOrigin origin) {
-            return adminChangeTimes.findTermOfChangeAfter(origin.acceptTimeNanos(), origin.getConcurrencyEndNanos());
+        public ChangeHistory.Decision decideRequest(ControllerRequest<?> request, RequestOrigin origin) {
+            return adminRequests.decideRequest(request, origin);
         }
 
         private boolean isFenced() {

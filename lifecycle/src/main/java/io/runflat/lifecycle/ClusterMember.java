@@ -1,7 +1,9 @@
 package io.runflat.lifecycle;
 
+import io.runflat.control.ordering.ChangeHistory;
 import io.runflat.control.protocol.ClientMessage;
 import io.runflat.control.protocol.ControllerMessage;
+import io.runflat.control.protocol.ControllerRequest;
 import io.runflat.control.protocol.ControllerStatus;
 import io.runflat.control.protocol.Heartbeat;
 import io.runflat.control.protocol.RequestOrigin;
@@ -31,9 +33,9 @@ public interface ClusterMember {
         return false;
     }
 
-    /** Returns {@link ClientMessage.RequestAge#laterChangeTerm} for {@code origin}. */
-    default @Nullable Long findTermOfAdminChangeAfter(RequestOrigin origin) {
-        return null;
+    /** Compares a client's request with the admin changes up to {@link #getKnownVersion}. */
+    default ChangeHistory.Decision decideRequest(ControllerRequest<?> request, RequestOrigin origin) {
+        return ChangeHistory.Decision.APPLY;
     }
 
     default ClientMessage.@Nullable Subscription createSubscription() {

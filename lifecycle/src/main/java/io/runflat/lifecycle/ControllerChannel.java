@@ -17,8 +17,8 @@ public interface ControllerChannel {
     /**
      * Like {@link #send}, for a change that a client has requested. A decision that this broker has missed may have
      * superseded the change, so it fails with {@code NOT_CONTROLLER} instead of being sent or resent once the client
-     * has disconnected, if the broker was fenced after it read the request, or if a newer request has changed one of
-     * its resources.
+     * has disconnected, if the broker was fenced after it read the request, or if another connection has changed one of
+     * its resources since its arrival.
      */
     default <R> void forward(
             ControllerRequest<R> request,

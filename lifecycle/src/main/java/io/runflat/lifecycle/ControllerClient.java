@@ -5,6 +5,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.ScheduledTask;
+import io.runflat.control.ordering.ChangeHistory;
 import io.runflat.control.protocol.ArrivalInterval;
 import io.runflat.control.protocol.ClientMessage;
 import io.runflat.control.protocol.ControllerError;
@@ -48,9 +49,6 @@ public final class ControllerClient implements ControllerChannel {
     private long nextCorrelationId;
     private long pingAgeMs;
     private boolean closed;
-
-    /** A lower bound of the monotonic time of the controller of {@link #link}, minus the local one. */
-    private @Nullable Long clockOffsetMs;
 
     public ControllerClient(
             SortedMap<Integer, Endpoint> controllers, EventLoop loop, Transport transport, ClusterMember member) {
@@ -179,7 +177,7 @@ public final class ControllerClient implements ControllerChannel {
 
     private void sendCall(Call<?> call) {
         ControllerLocator.Selection selection = locator.getSelection();
-        if (call.inFlight) {
+        if (call.inFlight || call.confirmationPoll != null) {
             return;
         }
         RequestOrigin origin = call.origin;
@@ -187,39 +185,57 @@ public final class ControllerClient implements ControllerChannel {
                 && (!origin.isConnected().getAsBoolean()
                         || member.wasFencedSince(origin.arrival().earliestNanos()))) {
             call.failCall(ControllerError.NOT_CONTROLLER);
-        } else if (selection != null && link != null && link.isWritable()) {
+        } else if (selection != null
+                && link != null
+                && link.isWritable()
+                && (origin == null || admitCall(call, origin))) {
             call.inFlight = true;
             sendMessage(new ClientMessage.Request(
                     call.correlationId,
                     selection.formationId(),
-                    getSenderVersion(origin),
+                    member.getKnownVersion(),
                     call.request,
-                    computeAge(origin)));
+                    origin == null ? null : computeAge(origin)));
         }
     }
 
-    /** Returns the latest metadata version at which the request's client is known to have waited for the response. */
-    private long getSenderVersion(@Nullable RequestOrigin origin) {
-        return origin != null && getCloseDelayNanos(origin) > 0 ? origin.idleStartVersion() : member.getKnownVersion();
-    }
-
-    private long getCloseDelayNanos(@Nullable RequestOrigin origin) {
-        return origin == null
-                ? 0
-                : origin.getCloseDeadlineNanos() - loop.getClock().getMonotonicNanos();
-    }
-
-    private ClientMessage.@Nullable RequestAge computeAge(@Nullable RequestOrigin origin) {
-        if (origin == null) {
-            return null;
+    /** Precedes each send: the controller asks for a resend if it has a conflicting change that this has not seen. */
+    private boolean admitCall(Call<?> call, RequestOrigin origin) {
+        ChangeHistory.Decision decision = member.decideRequest(call.request, origin);
+        if (decision == ChangeHistory.Decision.REJECT) {
+            call.failCall(ControllerError.NOT_CONTROLLER);
+        } else if (decision == ChangeHistory.Decision.AWAIT_CONFIRMATION) {
+            // The broker's own wait for a close must not use up a short timeout.
+            long closeDelayNanos =
+                    origin.getCloseDeadlineNanos() - loop.getClock().getMonotonicNanos();
+            if (closeDelayNanos > 0) {
+                call.scheduleTimeout(TimeUnit.NANOSECONDS.toMillis(closeDelayNanos));
+            }
+            awaitConfirmation(call, origin);
         }
+        return decision == ChangeHistory.Decision.APPLY;
+    }
+
+    private void awaitConfirmation(Call<?> call, RequestOrigin origin) {
+        call.confirmationPoll = loop.scheduleMs(RequestOrigin.CONFIRMATION_POLL_MS, () -> {
+            call.confirmationPoll = null;
+            if (origin.confirmClient(loop.getClock().getMonotonicNanos())
+                    || !origin.isConnected().getAsBoolean()) {
+                sendCall(call);
+            } else {
+                awaitConfirmation(call, origin);
+            }
+        });
+    }
+
+    private ClientMessage.RequestAge computeAge(RequestOrigin origin) {
         ArrivalInterval arrival = origin.arrival();
         return new ClientMessage.RequestAge(
                 getAgeMs(arrival.latestNanos()),
                 getAgeMs(arrival.earliestNanos()),
-                origin.acceptTimeNanos(),
-                clockOffsetMs == null ? null : loop.getClock().getMonotonicMs() + clockOffsetMs,
-                member.findTermOfAdminChangeAfter(origin));
+                origin.connectionId(),
+                /* sendTimeMs= */ null,
+                /* laterChangeTerm= */ null);
     }
 
     private int getAgeMs(long timeNanos) {
@@ -236,11 +252,6 @@ public final class ControllerClient implements ControllerChannel {
     private void handleFailure(Call<?> call, ControllerError error) {
         if (error == ControllerError.NOT_CONTROLLER) {
             call.inFlight = false;
-            // The broker's own wait for a close must not use up a short timeout.
-            long closeDelayNanos = getCloseDelayNanos(call.origin);
-            if (closeDelayNanos > 0) {
-                call.scheduleTimeout(TimeUnit.NANOSECONDS.toMillis(closeDelayNanos));
-            }
         } else {
             call.failCall(error == ControllerError.SUPERSEDED ? ControllerError.NOT_CONTROLLER : error);
         }
@@ -251,7 +262,7 @@ public final class ControllerClient implements ControllerChannel {
 
         @Override
         public void onConnected() {
-            clockOffsetMs = null;
+
             ClientMessage.Subscription subscription = member.createSubscription();
             if (subscription != null) {
                 sendMessage(subscription);
@@ -271,15 +282,7 @@ public final class ControllerClient implements ControllerChannel {
                     sendMessage(new ClientMessage.FragmentAcknowledgement());
                 }
                 case ControllerMessage.MetadataUpdate update -> member.onMetadataUpdate(joinFragments(update));
-                case ControllerMessage.Pong pong -> updateClockOffset(pong.monotonicTimeMs());
-            }
-        }
-
-        /** A delayed response gives too low a bound, so the previous one remains, less 1 ms for the clocks' drift. */
-        private void updateClockOffset(@Nullable Long controllerTimeMs) {
-            if (controllerTimeMs != null) {
-                long offsetMs = controllerTimeMs - loop.getClock().getMonotonicMs();
-                clockOffsetMs = clockOffsetMs == null ? offsetMs : Math.max(offsetMs, clockOffsetMs - 1);
+                case ControllerMessage.Pong _ -> {}
             }
         }
 
@@ -319,6 +322,7 @@ public final class ControllerClient implements ControllerChannel {
         private final long timeoutMs;
         private final Consumer<R> callback;
         private @Nullable ScheduledTask timeout;
+        private @Nullable ScheduledTask confirmationPoll;
         private boolean inFlight;
         private boolean isLong;
 
@@ -348,6 +352,9 @@ public final class ControllerClient implements ControllerChannel {
             calls.remove(correlationId);
             if (timeout != null) {
                 timeout.cancel();
+            }
+            if (confirmationPoll != null) {
+                confirmationPoll.cancel();
             }
             callback.accept(response);
         }

@@ -126,6 +126,10 @@ public final class SecurityState {
         return Collections.unmodifiableSet(credentials.keySet());
     }
 
+    public @Nullable Long findQuota(QuotaKey key) {
+        return quotas.get(key);
+    }
+
     public Set<QuotaKey> getQuotaKeys() {
         return Collections.unmodifiableSet(quotas.keySet());
     }

@@ -1,7 +1,6 @@
 package io.runflat.replication;
 
 import io.runflat.common.Clock;
-import java.util.concurrent.TimeUnit;
 
 /**
  * What shows whether the client of one connection still waits for its responses. The connection's loop writes it, and
@@ -14,7 +13,6 @@ public final class ClientActivity {
     private static final long NOT_SUSPENDED = Long.MAX_VALUE;
 
     private volatile long suspensionStartMs = NOT_SUSPENDED;
-    private volatile long lastReadDelayStartMs;
     private volatile long lastReadDelayEndMs = Long.MIN_VALUE;
     private volatile long openTimeMs;
     private volatile boolean forwarded;
@@ -28,20 +26,10 @@ public final class ClientActivity {
         }
         long nowMs = clock.getMonotonicMs();
         if (isReading && nowMs - suspensionStartMs > MAX_READ_DELAY_MS) {
-            lastReadDelayStartMs = suspensionStartMs;
+
             lastReadDelayEndMs = nowMs;
         }
         suspensionStartMs = isReading ? NOT_SUSPENDED : nowMs;
-    }
-
-    /**
-     * Returns for how long the bytes that were read at the monotonic {@code readTimeNanos} may have waited in an unread
-     * socket.
-     */
-    public long getReadDelayNanos(long readTimeNanos) {
-        long readTimeMs = Math.floorDiv(readTimeNanos, 1_000_000);
-        boolean followsDelay = lastReadDelayEndMs <= readTimeMs && lastReadDelayEndMs >= readTimeMs - MAX_READ_DELAY_MS;
-        return followsDelay ? readTimeNanos - TimeUnit.MILLISECONDS.toNanos(lastReadDelayStartMs) : 0;
     }
 
     public void setOpenTimeMs(long monotonicTimeMs) {

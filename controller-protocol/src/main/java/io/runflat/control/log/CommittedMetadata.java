@@ -11,7 +11,6 @@ import io.runflat.metadata.MetadataState;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * Defines the entries and snapshots of the metadata log, and replays them on controllers and brokers. Single-threaded.
  */
 public final class CommittedMetadata {
-    /** Stands for an unknown client connection, or for several. */
-    public static final long ANY_CONNECTION_ID = Long.MIN_VALUE;
-
     private static final MessageCodec<Header> HEADER_CODEC = MessageCodec.create(Header.class);
     private static final MessageCodec<Entry> ENTRY_CODEC = MessageCodec.create(Entry.class);
     private static final MessageCodec<Snapshot> SNAPSHOT_CODEC = MessageCodec.create(Snapshot.class);
@@ -49,14 +45,15 @@ public final class CommittedMetadata {
      *
      * @param committedVersion what the leader had committed when it computed the entry
      * @param acceptedLossVersion if above the history's, the entry accepts that loss and raises the version above it
-     * @param adminConnectionId the connection whose admin request took effect in this entry, even without a record, or
-     *     null
+     * @param adminConnectionId for brokers of release 0.3.0: the connection of all {@code adminChanges}, or null
+     * @param adminChanges null if there are none, and from controllers of release 0.3.0
      */
     record Origin(
             int branchId,
             long committedVersion,
             long acceptedLossVersion,
-            @Nullable Long adminConnectionId) {}
+            @Nullable Long adminConnectionId,
+            @Nullable List<AdminChange> adminChanges) {}
 
     /** @param history present from cluster version 3 */
     private record Snapshot(
@@ -70,13 +67,10 @@ public final class CommittedMetadata {
     private long provenCommittedVersion;
     private MetadataHistory history = MetadataHistory.EMPTY;
     private Position position = Position.NONE;
-    private BiConsumer<Long, Long> adminChangeListener = (_, _) -> {};
+    private Consumer<AdminChange> adminChangeListener = _ -> {};
 
-    /**
-     * {@code listener} gets the term and connection ID of each admin change, and term 0 for a snapshot, which may have
-     * those of any term.
-     */
-    public void setAdminChangeListener(BiConsumer<Long, Long> listener) {
+    /** {@code listener} gets each admin change. A snapshot counts as a change of unknown resources. */
+    public void setAdminChangeListener(Consumer<AdminChange> listener) {
         adminChangeListener = listener;
     }
 
@@ -139,8 +133,10 @@ public final class CommittedMetadata {
     }
 
     private void applyOrigin(long term, Origin origin) {
-        if (origin.adminConnectionId() != null) {
-            adminChangeListener.accept(term, origin.adminConnectionId());
+        if (origin.adminChanges() != null) {
+            origin.adminChanges().forEach(adminChangeListener);
+        } else if (origin.adminConnectionId() != null) {
+            adminChangeListener.accept(new AdminChange(origin.adminConnectionId(), 0, null));
         }
         provenCommittedVersion = Math.max(provenCommittedVersion, origin.committedVersion());
         history = history.addEntry(term, new VersionStamp(version, origin.branchId()));
@@ -157,7 +153,7 @@ public final class CommittedMetadata {
         provenCommittedVersion = version;
         history = Objects.requireNonNullElse(snapshot.history(), MetadataHistory.EMPTY);
         position = snapshotPosition;
-        adminChangeListener.accept(0L, ANY_CONNECTION_ID);
+        adminChangeListener.accept(new AdminChange(AdminChange.UNKNOWN_CONNECTION_ID, 0, null));
     }
 
     public byte[] createSnapshot() {

@@ -31,7 +31,8 @@ public final class MetadataWriter {
     private MetadataHistory history;
     private long recordCount;
     private boolean entryRequired;
-    private @Nullable Long adminConnectionId;
+    private long changeCount;
+    private List<AdminChange> adminChanges = new ArrayList<>();
     private boolean closed;
 
     /** {@code branchId} must be the same for all writers of {@code term}. */
@@ -60,6 +61,7 @@ public final class MetadataWriter {
 
     /** Gives the current event a version of its own, even if it writes no record. */
     public void advanceVersion() {
+        changeCount++;
         if (!entryRequired) {
             entryRequired = true;
             loop.execute(this::flushBatch);
@@ -67,11 +69,8 @@ public final class MetadataWriter {
     }
 
     /** Tells the brokers that the current entry applies an admin request. */
-    public void markAdminChange(@Nullable Long connectionId) {
-        adminConnectionId =
-                connectionId != null && (adminConnectionId == null || adminConnectionId.equals(connectionId))
-                        ? connectionId
-                        : CommittedMetadata.ANY_CONNECTION_ID;
+    public void addAdminChange(AdminChange change) {
+        adminChanges.add(change);
     }
 
     /** Adds an entry, by which a recovered log proves the current commits; see {@link LogSummary#conflictsWith}. */
@@ -103,14 +102,25 @@ public final class MetadataWriter {
         CommittedMetadata.Origin origin = null;
         if (state.getClusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS) {
             origin = new CommittedMetadata.Origin(
-                    branchId, committed.getVersion(), acceptedLossVersion, adminConnectionId);
+                    branchId,
+                    committed.getVersion(),
+                    acceptedLossVersion,
+                    findAdminConnectionId(),
+                    adminChanges.isEmpty() ? null : adminChanges);
             history = history.addEntry(term, new VersionStamp(appendedVersion, branchId));
         }
         byte[] entry = CommittedMetadata.encodeEntry(state.getClusterVersion(), term, appendedVersion, batch, origin);
         batch = new ArrayList<>();
         entryRequired = false;
-        adminConnectionId = null;
+        adminChanges = new ArrayList<>();
         log.append(term, entry);
+    }
+
+    private @Nullable Long findAdminConnectionId() {
+        return adminChanges.stream()
+                .map(AdminChange::connectionId)
+                .reduce((first, second) -> first.equals(second) ? first : AdminChange.UNKNOWN_CONNECTION_ID)
+                .orElse(null);
     }
 
     /** Returns whether the log, including the uncommitted entries of this writer, continues from {@code stamp}. */
@@ -133,6 +143,11 @@ public final class MetadataWriter {
     /** The number of records written in this term. */
     public long getRecordCount() {
         return recordCount;
+    }
+
+    /** Like {@link #getRecordCount}, including the calls of {@link #advanceVersion}. */
+    public long getChangeCount() {
+        return changeCount;
     }
 
     public long getAppendedVersion() {

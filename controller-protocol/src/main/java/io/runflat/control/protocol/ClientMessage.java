@@ -9,7 +9,8 @@ public sealed interface ClientMessage {
     MessageCodec<ClientMessage> CODEC = MessageCodec.create(ClientMessage.class);
 
     /**
-     * @param knownVersion the highest metadata version that the sender has seen
+     * @param knownVersion the highest metadata version that the sender has seen. A forwarding broker has compared the
+     *     request with the admin changes up to it
      * @param age null unless a broker forwards a client's request, and from releases up to 0.2.0
      */
     @WireTag(1)
@@ -25,9 +26,8 @@ public sealed interface ClientMessage {
      * The bounds of the time since a client's request reached the forwarding broker's socket.
      *
      * @param connectionId equal for the requests of one client connection, which the broker forwards in order
-     * @param sendTimeMs a lower bound of the controller's monotonic time at the send, or null before the first
-     *     {@link ControllerMessage.Pong}
-     * @param laterChangeTerm a term in or before which an admin change followed the client's possible timeout, or null
+     * @param sendTimeMs unused; only release 0.3.0 sets it
+     * @param laterChangeTerm set only by release 0.3.0, if any admin change followed the client's possible timeout
      */
     record RequestAge(
             int minMs,

@@ -6,7 +6,6 @@ import io.runflat.common.codec.MessageCodec;
 import io.runflat.control.log.CommittedMetadata;
 import io.runflat.control.log.MetadataLog;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A message from the request service of a controller. */
 public sealed interface ControllerMessage {
@@ -35,9 +34,8 @@ public sealed interface ControllerMessage {
         }
     }
 
-    /** {@code monotonicTimeMs} is the controller's clock, and null from releases up to 0.2.0. */
     @WireTag(4)
-    record Pong(@Nullable Long monotonicTimeMs) implements ControllerMessage {}
+    record Pong() implements ControllerMessage {}
 
     /** Leading bytes of the first item of the next update. A large item is sent in several such fragments. */
     @WireTag(5)

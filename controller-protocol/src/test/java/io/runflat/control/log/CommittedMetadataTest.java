@@ -7,6 +7,7 @@ import io.runflat.common.WireTag;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.control.log.MetadataLog.Position;
 import io.runflat.metadata.ClusterVersion;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,21 @@ class CommittedMetadataTest {
     record LaterSnapshot(int formatVersion, long version, List<LaterRecord> records) {}
 
     private final CommittedMetadata metadata = new CommittedMetadata();
+
+    /** A controller of release 0.3.0 names only the connection. */
+    @Test
+    void reportsAnAdminChangeWithoutResourcesAndASnapshotAsChangesOfUnknownResources() {
+        List<AdminChange> changes = new ArrayList<>();
+        metadata.setAdminChangeListener(changes::add);
+        var origin = new CommittedMetadata.Origin(1, 0, 0, 7L, null);
+
+        metadata.applyEntry(POSITION, CommittedMetadata.encodeEntry(3, 1, 1, List.of(), origin));
+        metadata.loadSnapshot(POSITION, metadata.createSnapshot());
+
+        assertThat(changes)
+                .containsExactly(
+                        new AdminChange(7, 0, null), new AdminChange(AdminChange.UNKNOWN_CONNECTION_ID, 0, null));
+    }
 
     @Test
     void skipsAddedOptionalComponents() {

@@ -76,8 +76,7 @@ public final class RequestService {
                         sendUpdates();
                     }
                 }
-                case ClientMessage.Ping _ ->
-                    sendMessage(new ControllerMessage.Pong(loop.getClock().getMonotonicMs()));
+                case ClientMessage.Ping _ -> sendMessage(new ControllerMessage.Pong());
             }
         }
 

@@ -11,6 +11,7 @@ import io.runflat.replication.Partition;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.ReadStatus;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,8 @@ import org.slf4j.LoggerFactory;
  * all other entries. The second applies the changes from that offset on, and ignores the contents of snapshots.
  */
 public final class GroupLogReplayer {
+    public static final int NO_LEADER_EPOCH = -1;
+
     private static final Logger LOG = LoggerFactory.getLogger(GroupLogReplayer.class);
     private static final int MAX_BYTES_PER_READ = 256 * 1024;
     private static final int MAX_READS_PER_STEP = 4;
@@ -43,6 +46,7 @@ public final class GroupLogReplayer {
     }
 
     private final Partition partition;
+    private IntConsumer offsetChangeListener = _ -> {};
     private GroupStore store = new GroupStore();
     private long nextOffset;
     private boolean searchingSnapshot;
@@ -55,6 +59,14 @@ public final class GroupLogReplayer {
 
     public GroupLogReplayer(Partition partition) {
         this.partition = partition;
+    }
+
+    /**
+     * {@code listener} gets the leader epoch of each applied commit or deletion of offsets, and
+     * {@link #NO_LEADER_EPOCH} for a loaded snapshot.
+     */
+    public void setOffsetChangeListener(IntConsumer listener) {
+        offsetChangeListener = listener;
     }
 
     /** Complete only while {@link #replayStep} returns {@link Progress#CAUGHT_UP}. A later step may replace it. */
@@ -158,13 +170,22 @@ public final class GroupLogReplayer {
                     if (change.leaderEpoch() != RecordBatches.getLeaderEpoch(source, index)) {
                         CodeProbes.recordHit("groups.outdated_change_ignored");
                     } else if (!searchingSnapshot) {
-                        store.applyChange(change.change());
+                        applyChange(change);
                     }
                 }
                 case SnapshotChunk chunk -> applyChunk(chunk, size);
                 case ReadBarrier _ -> {}
             }
             index += size;
+        }
+    }
+
+    private void applyChange(Change change) {
+        store.applyChange(change.change());
+        switch (change.change()) {
+            case LogEntry.OffsetCommit _, LogEntry.OffsetDeletion _, LogEntry.GroupDeletion _ ->
+                offsetChangeListener.accept(change.leaderEpoch());
+            default -> {}
         }
     }
 
@@ -197,6 +218,7 @@ public final class GroupLogReplayer {
             searchingSnapshot = false;
             store = snapshot.store;
             nextOffset = snapshot.offset;
+            offsetChangeListener.accept(NO_LEADER_EPOCH);
         }
     }
 

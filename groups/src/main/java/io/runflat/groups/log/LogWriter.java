@@ -25,6 +25,7 @@ public final class LogWriter {
     private final EventLoop loop;
     private final int timeoutMs;
     private final SequencedSet<Long> pendingWriteIndexes = new LinkedHashSet<>();
+    private Consumer<Change> changeListener = _ -> {};
     private long writeCount;
 
     public LogWriter(Partition partition, EventLoop loop, int timeoutMs) {
@@ -33,9 +34,16 @@ public final class LogWriter {
         this.timeoutMs = timeoutMs;
     }
 
+    /** {@code listener} runs inline, before the append of each change. */
+    public void setChangeListener(Consumer<Change> listener) {
+        changeListener = listener;
+    }
+
     public void writeChange(GroupChange change, Consumer<GroupError> callback) {
         int leaderEpoch = partition.getInfo().leaderEpoch();
-        writeEntry(new Change(leaderEpoch, change), MAX_CHANGE_BYTES, error -> {
+        Change entry = new Change(leaderEpoch, change);
+        changeListener.accept(entry);
+        writeEntry(entry, MAX_CHANGE_BYTES, error -> {
             boolean sameEpoch = partition.getInfo().leaderEpoch() == leaderEpoch;
             callback.accept(sameEpoch ? error : GroupError.NOT_COORDINATOR);
         });

@@ -2,7 +2,6 @@ package io.runflat.kafka.api;
 
 import io.runflat.common.EventLoop;
 import io.runflat.control.protocol.RequestOrigin;
-import io.runflat.groups.model.CommitOrigin;
 import io.runflat.kafka.protocol.ClientSoftware;
 import java.net.SocketAddress;
 import java.util.function.Supplier;
@@ -30,10 +29,8 @@ public interface RequestContext {
 
     SocketAddress getRemoteAddress();
 
-    /** For a change that the handler passes on to the controller. */
+    /** For a change that the handler passes on to the controller or a group coordinator. */
     RequestOrigin getOrigin();
-
-    CommitOrigin getCommitOrigin();
 
     /** Identifies the connection without retaining its state. */
     Object getConnectionKey();

@@ -7,7 +7,6 @@ import io.netty.channel.ChannelOutboundInvoker;
 import io.runflat.common.Clock;
 import io.runflat.common.SocketPollTracker;
 import io.runflat.control.protocol.ArrivalInterval;
-import io.runflat.groups.model.CommitPeriod;
 import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.kafka.memory.ClientMemory.Pool;
 import io.runflat.kafka.memory.HeldBatchMemory;
@@ -36,12 +35,12 @@ public final class ClientConnection {
     private final ClientActivity activity = new ClientActivity();
     private final HeldBatchMemory heldBatches;
     private final Object connectionKey = new Object();
-    private final CommitPeriod commitPeriod = new CommitPeriod();
     private final ConnectionIdleTime idleTime;
+    private final ArrivalBarrier arrivalBarrier;
     private final SocketPollTracker polls;
     private final InputArrivals arrivals = new InputArrivals();
-    private final SocketBacklog backlog = new SocketBacklog();
-    private final long acceptTimeNanos;
+    private final SocketBacklog backlog;
+    private final long connectionId;
 
     private Runnable closeListener = () -> {};
     private volatile boolean hasProducedWithoutAcks;
@@ -52,8 +51,9 @@ public final class ClientConnection {
     public ClientConnection(
             Channel channel,
             String listenerName,
+            long connectionId,
             Shard shard,
-            SocketPollTracker polls,
+            ArrivalBarrier arrivalBarrier,
             ConnectionLimits limits,
             ClientSession session,
             RequestMetrics metrics) {
@@ -65,11 +65,19 @@ public final class ClientConnection {
         this.metrics = metrics;
         this.loopFlow = limits.workers().createShardFlow(shard.getIndex());
         this.workerFlow = limits.workers().createFlow(Workers.Kind.REQUEST);
-        channel.closeFuture().addListener(_ -> activity.markClosed());
+
         this.heldBatches = new HeldBatchMemory(channel.alloc(), limits.memory());
-        this.polls = polls;
-        this.acceptTimeNanos = shard.getLoop().getClock().getMonotonicNanos();
-        this.idleTime = new ConnectionIdleTime(acceptTimeNanos, shard.getImage().version());
+        this.connectionId = connectionId;
+        this.arrivalBarrier = arrivalBarrier;
+        this.polls = arrivalBarrier.getTracker(shard.getIndex());
+        long acceptTimeNanos = shard.getLoop().getClock().getMonotonicNanos();
+        this.idleTime = new ConnectionIdleTime(acceptTimeNanos);
+        this.backlog = new SocketBacklog(acceptTimeNanos, () -> SocketStatistics.getReceiveBufferBytes(channel));
+        polls.addSockets(1);
+        channel.closeFuture().addListener(_ -> {
+            activity.markClosed();
+            polls.addSockets(-1);
+        });
     }
 
     public HeldBatchMemory getHeldBatches() {
@@ -193,24 +201,20 @@ public final class ClientConnection {
     void setReading(boolean isReading) {
         Clock clock = shard.getLoop().getClock();
         activity.setReading(isReading, clock);
-        backlog.setReading(isReading, clock);
+        backlog.setReading(isReading, clock.getMonotonicNanos(), polls.getPolledTimeNanos());
     }
 
     /** See {@link SocketBacklog#recordRead}. */
-    void recordSocketRead(int byteCount, boolean isBufferFull, boolean continuesFrame) {
+    void recordSocketRead(int byteCount, boolean isBufferFull) {
         long nowNanos = shard.getLoop().getClock().getMonotonicNanos();
-        backlog.recordRead(nowNanos, getPollDelayNanos(nowNanos), byteCount, isBufferFull, continuesFrame);
-    }
-
-    private long getPollDelayNanos(long nowNanos) {
-        return Math.max(polls.getReadDelayNanos(nowNanos), activity.getReadDelayNanos(nowNanos));
+        backlog.recordRead(nowNanos, polls.getPolledTimeNanos(), byteCount, isBufferFull);
     }
 
     void recordRead(int byteCount) {
         Clock clock = shard.getLoop().getClock();
         long nowNanos = clock.getMonotonicNanos();
         idleTime.recordRead(nowNanos);
-        long delayNanos = Math.max(getPollDelayNanos(nowNanos), backlog.getDelayNanos(nowNanos));
+        long delayNanos = Math.max(polls.getReadDelayNanos(nowNanos), backlog.getDelayNanos(nowNanos));
         // The first input can also have waited for the accept.
         if (delayNanos == 0 && arrivals.hasInput()) {
             ArrivalInterval exactArrival = ArrivalInterval.createExact(nowNanos);
@@ -234,8 +238,12 @@ public final class ClientConnection {
         return arrivals;
     }
 
-    long getAcceptTimeNanos() {
-        return acceptTimeNanos;
+    long getConnectionId() {
+        return connectionId;
+    }
+
+    ArrivalBarrier getArrivalBarrier() {
+        return arrivalBarrier;
     }
 
     void recordRequest(ApiKeys apiKey) {
@@ -247,26 +255,15 @@ public final class ClientConnection {
     }
 
     void recordResponse(ApiKeys apiKey) {
-        idleTime.recordResponse(
-                apiKey,
-                shard.getLoop().getClock().getMonotonicNanos(),
-                shard.getImage().version());
+        idleTime.recordResponse(apiKey, shard.getLoop().getClock().getMonotonicNanos());
     }
 
     long getIdleTimeNanos() {
         return idleTime.getLengthNanos();
     }
 
-    CommitPeriod getCommitPeriod() {
-        return commitPeriod;
-    }
-
     Object getConnectionKey() {
         return connectionKey;
-    }
-
-    long getIdleStartVersion() {
-        return idleTime.getStartVersion();
     }
 
     void markDraining() {

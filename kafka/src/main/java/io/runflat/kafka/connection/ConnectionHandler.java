@@ -12,6 +12,7 @@ import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.codec.RequestDecoder;
 import io.runflat.kafka.codec.RequestFrameDecoder;
 import io.runflat.kafka.memory.ClientMemory.Pool;
+import io.runflat.kafka.memory.ClientMemoryBudget;
 import io.runflat.kafka.memory.ReadAdmission;
 import io.runflat.kafka.memory.ReadBufferAllocator;
 import io.runflat.kafka.protocol.ClientSoftware;
@@ -91,12 +92,9 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         channel.config()
-                .setRecvByteBufAllocator(new ReadBufferAllocator(limits.getBudget(Pool.REQUESTS), this::onSocketRead));
+                .setRecvByteBufAllocator(
+                        new ReadBufferAllocator(limits.getBudget(Pool.REQUESTS), connection::recordSocketRead));
         pacer.scheduleStart(startTask);
-    }
-
-    private void onSocketRead(int byteCount, boolean isBufferFull) {
-        connection.recordSocketRead(byteCount, isBufferFull, frames.getPartialFrameSize() > 0);
     }
 
     /** The timeouts exclude the wait for this call. */
@@ -122,7 +120,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
         connection.recordRead(input.readableBytes());
         frames.addInput(input);
         if (isInputLimitReached()) {
-            channel.config().setAutoRead(false);
+            setReading(false);
         }
         resumeDispatching();
     }
@@ -234,21 +232,33 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
             if (frames.getPartialFrameSize() > 0) {
                 timeouts.recordPartialFrame();
             }
-            channel.config().setAutoRead((canDispatch() && dispatcher.isIdle() && hasReadMemory()) || canReadAhead());
-            connection.setReading(channel.config().isAutoRead());
+            setReading((canDispatch() && dispatcher.isIdle() && hasReadMemory()) || canReadAhead());
         }
+    }
+
+    private void setReading(boolean isReading) {
+        channel.config().setAutoRead(isReading);
+        connection.setReading(isReading);
     }
 
     /**
      * Reading continues while a request waits for its quota, so that a close would be seen. A former leader otherwise
      * does not forward the waiting batches; see {@link io.runflat.replication.ClientActivity}. With acks=0 nothing is
-     * forwarded. A commit that the coordinator holds depends on the close too.
+     * forwarded. A commit that the coordinator holds depends on the close too. Requests behind an admin request need
+     * their exact arrival times, and may use half of the request memory.
      */
     private boolean canReadAhead() {
         boolean waitsForQuota = dispatcher.getPendingBytes() > 0
                 && session.getRemainingMuteNanos() > 0
                 && !connection.hasProducedWithoutAcks();
-        return (waitsForQuota || dispatcher.isWaitingForCommit() || lingeringClose.blocksRequests())
+        ClientMemoryBudget budget = limits.getBudget(Pool.REQUESTS);
+        boolean needsArrivalTimes = dispatcher.isBusyWithoutRecords()
+                && session.isAuthenticated()
+                && budget.getUsedBytes() < budget.getLimitBytes() / 2;
+        return (waitsForQuota
+                        || needsArrivalTimes
+                        || dispatcher.isWaitingForCommit()
+                        || lingeringClose.blocksRequests())
                 && !isInputLimitReached();
     }
 
@@ -310,7 +320,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
         ByteBuf frame = null;
         try {
             frame = frames.pollFrame(getFrameSizes());
-            connection.getArrivals().recordConsumption(frames.getQueuedBytes());
+            connection.getArrivals().recordConsumption(frames.getQueuedBytes(), frame != null);
         } catch (MalformedDataException e) {
             connection.closeChannel(String.valueOf(e.getMessage()));
         }

@@ -10,20 +10,17 @@ import org.apache.kafka.common.protocol.ApiKeys;
  */
 public final class ConnectionIdleTime {
     private long lastResponseNanos;
-    private long lastResponseVersion;
+    private long firstReadNanos;
     private long lastReadNanos;
     private long startNanos;
-    private long startVersion;
     private long joinResponseNanos;
     private long minSendTimeNanos;
 
     /** The close deadline of the first read of this idle time. Reads before it do not start a new idle time. */
     private long closeDeadlineNanos;
 
-    /** Takes the monotonic time and the broker's metadata version at the accept. */
-    public ConnectionIdleTime(long acceptNanos, long version) {
+    public ConnectionIdleTime(long acceptNanos) {
         lastResponseNanos = acceptNanos;
-        lastResponseVersion = version;
         closeDeadlineNanos = acceptNanos;
         joinResponseNanos = acceptNanos;
         minSendTimeNanos = acceptNanos;
@@ -33,7 +30,7 @@ public final class ConnectionIdleTime {
         lastReadNanos = nowNanos;
         if (nowNanos - closeDeadlineNanos >= 0) {
             startNanos = lastResponseNanos;
-            startVersion = lastResponseVersion;
+            firstReadNanos = nowNanos;
             closeDeadlineNanos = RequestOrigin.computeCloseDeadlineNanos(nowNanos, getLengthNanos());
         }
     }
@@ -41,22 +38,22 @@ public final class ConnectionIdleTime {
     /** A SyncGroup needs the generation from the JoinGroup response, so it proves that the client has received that. */
     public void recordRequest(ApiKeys apiKey) {
         if (apiKey == ApiKeys.SYNC_GROUP) {
-            minSendTimeNanos = joinResponseNanos;
+            minSendTimeNanos = Math.max(minSendTimeNanos, joinResponseNanos);
         }
     }
 
-    public void recordResponse(ApiKeys apiKey, long nowNanos, long version) {
+    /** A consumer that has waited for one commit keeps the right to exit without waiting for its last one. */
+    public void recordResponse(ApiKeys apiKey, long nowNanos) {
         lastResponseNanos = nowNanos;
-        lastResponseVersion = version;
         if (apiKey == ApiKeys.JOIN_GROUP) {
             joinResponseNanos = nowNanos;
+        } else if (apiKey == ApiKeys.OFFSET_COMMIT) {
+            minSendTimeNanos =
+                    Math.max(minSendTimeNanos, nowNanos - closeDeadlineNanos >= 0 ? firstReadNanos : startNanos);
         }
     }
 
-    /**
-     * Returns a monotonic time before which the client certainly did not send the last request, whatever the network's
-     * delay.
-     */
+    /** See {@link RequestOrigin#minSendTimeNanos}. */
     public long getMinSendTimeNanos() {
         return minSendTimeNanos;
     }
@@ -68,9 +65,5 @@ public final class ConnectionIdleTime {
 
     long getLastReadNanos() {
         return lastReadNanos;
-    }
-
-    long getStartVersion() {
-        return startVersion;
     }
 }

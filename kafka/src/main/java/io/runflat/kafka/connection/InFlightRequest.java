@@ -6,7 +6,6 @@ import io.netty.channel.ChannelFutureListener;
 import io.runflat.common.EventLoop;
 import io.runflat.control.protocol.ArrivalInterval;
 import io.runflat.control.protocol.RequestOrigin;
-import io.runflat.groups.model.CommitOrigin;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.codec.BufferedRecords;
@@ -36,7 +35,7 @@ public final class InFlightRequest implements RequestContext {
     private final long readTimeNanos;
     private final ArrivalInterval arrival;
     private final long idleTimeNanos;
-    private final long idleStartVersion;
+
     private final long minSendTimeNanos;
 
     /** The thread that is running a step of {@link #runOnWorker}. */
@@ -59,7 +58,7 @@ public final class InFlightRequest implements RequestContext {
         this.readTimeNanos = connection.getLastReadNanos();
         this.arrival = connection.getArrivals().getArrival();
         this.idleTimeNanos = connection.getIdleTimeNanos();
-        this.idleStartVersion = connection.getIdleStartVersion();
+
         this.minSendTimeNanos = connection.getMinSendTimeNanos();
     }
 
@@ -127,14 +126,10 @@ public final class InFlightRequest implements RequestContext {
                 readTimeNanos,
                 arrival,
                 idleTimeNanos,
-                idleStartVersion,
-                connection.getAcceptTimeNanos(),
-                connection.getChannel()::isOpen);
-    }
-
-    @Override
-    public CommitOrigin getCommitOrigin() {
-        return new CommitOrigin(getOrigin(), connection.getCommitPeriod(), minSendTimeNanos);
+                minSendTimeNanos,
+                connection.getConnectionId(),
+                connection.getChannel()::isOpen,
+                () -> responder.probeClient(readTimeNanos));
     }
 
     @Override
@@ -220,6 +215,11 @@ public final class InFlightRequest implements RequestContext {
     public void sendResponse(ApiMessage response) {
         if (queuedResponse.getRequestClass().carriesRecords()) {
             sendResponse(response, 0);
+        } else if (RequestClass.changesOffsets(queuedResponse.getApiKey())
+                && !connection.getArrivalBarrier().hasReached(arrival.latestNanos())) {
+            connection
+                    .getArrivalBarrier()
+                    .runAfterPolls(arrival.latestNanos(), () -> runOnWorker(() -> sendResponse(response)));
         } else if (large && !isOnWorker()) {
             runOnWorker(() -> sendResponse(response));
         } else {

@@ -2,13 +2,19 @@ package io.runflat.kafka.connection;
 
 import io.runflat.control.protocol.ArrivalInterval;
 import java.util.ArrayDeque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** When each request of one connection reached its socket. Owned by the connection's loop. */
+/** When each request of one connection started to reach its socket. Owned by the connection's loop. */
 final class InputArrivals {
     /**
-     * Further reads extend the last range and its interval, so a client cannot multiply the ranges with small writes.
+     * Beyond this count, each range needs {@link #BYTES_PER_RANGE} of unconsumed input. Further reads extend the last
+     * range and its interval, so a client cannot multiply the ranges with small writes.
      */
-    static final int MAX_RANGE_COUNT = 16;
+    static final int FREE_RANGE_COUNT = 16;
+
+    /** Below the size of a request that changes anything. */
+    static final int BYTES_PER_RANGE = 40;
 
     /** {@code endPosition} counts the bytes of the connection's input. A range starts at the end of its predecessor. */
     private record InputRange(long endPosition, ArrivalInterval arrival, ArrivalInterval lastByteArrival) {}
@@ -18,6 +24,8 @@ final class InputArrivals {
 
     private long readByteCount;
     private long consumedByteCount;
+    private @Nullable ArrivalInterval partialFrameArrival;
+    private @Nullable ArrivalInterval lastFrameArrival;
 
     boolean hasInput() {
         return readByteCount > 0;
@@ -26,8 +34,9 @@ final class InputArrivals {
     /** The reads after one delay share a range. */
     void recordRead(int byteCount, ArrivalInterval arrival, ArrivalInterval lastByteArrival) {
         InputRange last = ranges.peekLast();
+        long maxRangeCount = FREE_RANGE_COUNT + (readByteCount - consumedByteCount) / BYTES_PER_RANGE;
         boolean extendsLast = last != null
-                && (ranges.size() == MAX_RANGE_COUNT || last.arrival().earliestNanos() == arrival.earliestNanos());
+                && (ranges.size() >= maxRangeCount || last.arrival().earliestNanos() == arrival.earliestNanos());
         ArrivalInterval rangeArrival = extendsLast
                 ? new ArrivalInterval(ranges.removeLast().arrival().earliestNanos(), arrival.latestNanos())
                 : arrival;
@@ -36,16 +45,34 @@ final class InputArrivals {
     }
 
     /** Records that all input except the last {@code queuedByteCount} bytes has become frames or a partial frame. */
-    void recordConsumption(long queuedByteCount) {
-        consumedByteCount = readByteCount - queuedByteCount;
-        while (!ranges.isEmpty() && ranges.element().endPosition() < consumedByteCount) {
-            ranges.remove();
+    void recordConsumption(long queuedByteCount, boolean completesFrame) {
+        long endPosition = readByteCount - queuedByteCount;
+        if (endPosition == consumedByteCount) {
+            return;
+        }
+        ArrivalInterval firstByteArrival = partialFrameArrival != null
+                ? partialFrameArrival
+                : seekRange(consumedByteCount + 1).arrival();
+        InputRange last = seekRange(endPosition);
+        consumedByteCount = endPosition;
+        partialFrameArrival = completesFrame ? null : firstByteArrival;
+        if (completesFrame && firstByteArrival.earliestNanos() != last.arrival().earliestNanos()) {
+            lastFrameArrival = firstByteArrival;
+        } else if (completesFrame) {
+            lastFrameArrival = last.endPosition() == endPosition ? last.lastByteArrival() : last.arrival();
         }
     }
 
-    /** Returns the arrival of the last consumed byte. */
+    /** Returns the arrival of the last complete frame. */
     ArrivalInterval getArrival() {
-        InputRange first = ranges.element();
-        return first.endPosition() == consumedByteCount ? first.lastByteArrival() : first.arrival();
+        return Objects.requireNonNull(lastFrameArrival, "No frame is complete");
+    }
+
+    /** Discards the ranges that end before {@code position}, and returns the next one. */
+    private InputRange seekRange(long position) {
+        while (ranges.element().endPosition() < position) {
+            ranges.remove();
+        }
+        return ranges.element();
     }
 }

@@ -49,6 +49,11 @@ enum RequestClass {
         return apiKey == ApiKeys.JOIN_GROUP.id || apiKey == ApiKeys.LEAVE_GROUP.id || apiKey == ApiKeys.OFFSET_FETCH.id;
     }
 
+    /** Returns whether a coordinator orders the API's requests by their arrival. */
+    static boolean changesOffsets(ApiKeys apiKey) {
+        return apiKey == ApiKeys.OFFSET_COMMIT || apiKey == ApiKeys.OFFSET_DELETE || apiKey == ApiKeys.DELETE_GROUPS;
+    }
+
     /**
      * A connection has one incomplete request of these classes, so it sees the size of each response before the next.
      */

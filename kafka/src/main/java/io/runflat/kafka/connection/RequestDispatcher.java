@@ -48,6 +48,9 @@ final class RequestDispatcher {
 
     private boolean pendingFrameIsLarge;
 
+    /** The class of the last frame. */
+    private RequestClass lastRequestClass = RequestClass.SASL;
+
     /** Whether a worker or a timer will resume the dispatcher. */
     private boolean suspended;
 
@@ -95,6 +98,11 @@ final class RequestDispatcher {
                 && responses.hasIncompleteCommit();
     }
 
+    /** Returns whether a request other than Produce or Fetch delays the dispatch of the next one. */
+    boolean isBusyWithoutRecords() {
+        return !isIdle() && !lastRequestClass.carriesRecords();
+    }
+
     /** The size of the frame that waits, or 0. */
     int getPendingBytes() {
         return pendingFrame == null ? 0 : pendingFrame.readableBytes();
@@ -109,6 +117,7 @@ final class RequestDispatcher {
         RequestClass requestClass = connection.getSession().expectsRawToken()
                 ? RequestClass.SASL
                 : RequestClass.classifyApi(RequestDecoder.getApiKey(frame));
+        lastRequestClass = requestClass;
         boolean blocked = responses.isBlocked(requestClass);
         if (connection.isDraining() && (blocked || !requestClass.hasEffectWithoutResponse())) {
             discardPendingFrame();

@@ -48,6 +48,11 @@ final class Responder {
         return heap.tryReserveBytes(byteCount);
     }
 
+    /** See {@link ResponseQueue#probeClient}. */
+    boolean probeClient(long readTimeNanos) {
+        return responses.probeClient(queuedResponse, readTimeNanos);
+    }
+
     void releaseRequestHeap() {
         heap.releaseRequestBytes();
     }

@@ -40,6 +40,7 @@ final class ResponseQueue {
     private final EventLoop loop;
     private final ClientMemory memory;
     private final SlicedWriter writer;
+    private final ClientProbe probe;
     private final Consumer<Boolean> writeListener;
     private final Runnable sendListener;
     private final ArrayDeque<QueuedResponse> responses = new ArrayDeque<>();
@@ -74,6 +75,7 @@ final class ResponseQueue {
         this.sendListener = sendListener;
         this.connectionRelease = ConnectionCounter.deferRelease(channel);
         this.writer = new SlicedWriter(channel, connection.getLoopFlow());
+        this.probe = new ClientProbe(channel, loop.getClock(), writer);
     }
 
     /** Returns whether the in-flight limits admit another request. */
@@ -153,6 +155,24 @@ final class ResponseQueue {
         }
     }
 
+    /**
+     * Returns whether the client has acknowledged output from after {@code readTimeNanos}, and otherwise probes it on
+     * behalf of {@code response}. Thread-safe.
+     */
+    @SuppressWarnings("ReferenceEquality")
+    boolean probeClient(QueuedResponse response, long readTimeNanos) {
+        if (probe.wasOpenAfter(readTimeNanos)) {
+            return true;
+        }
+        loop.execute(() -> {
+            if (responses.peek() == response && response.getOutcome() == null && drainListener == null) {
+                probe.writeFirstByte();
+            }
+            probe.checkAcknowledgment();
+        });
+        return false;
+    }
+
     /** Thread-safe. */
     void completeResponse(QueuedResponse response, QueuedResponse.Outcome outcome) {
         checkState(response.getOutcome() == null, "Request completed twice: apiKey=%s", response.getApiKey());
@@ -203,6 +223,13 @@ final class ResponseQueue {
                 discardResponse(response);
                 continue;
             }
+            if (!outcome.segments().isEmpty()
+                    && !probe.trySkipFirstByte(outcome.segments().getFirst())) {
+                discardResponse(response);
+                connection.closeChannel(
+                        "a response of " + outcome.sizeBytes() + " bytes is too large to follow a probe");
+                return;
+            }
             writeSegments(
                     response.getApiKey(), outcome, response.getRequestClass().getResponsePool());
             wroteLargeResponse |= outcome.sizeBytes() > MAX_SMALL_RESPONSE_BYTES;
@@ -248,6 +275,7 @@ final class ResponseQueue {
         addUnreadResponses(pool, -1);
         addUnsentBytes(pool, -sizeBytes);
         lastProgressMs = loop.getClock().getMonotonicMs();
+        probe.recordOutput();
         sendListener.run();
     }
 

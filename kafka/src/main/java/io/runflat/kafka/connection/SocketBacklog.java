@@ -1,19 +1,17 @@
 package io.runflat.kafka.connection;
 
-import io.runflat.common.Clock;
-import io.runflat.replication.ClientActivity;
+import io.runflat.common.SocketPollTracker;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
 /**
- * The input that has accumulated in a socket during a pause or a suspension of reads. It can take many reads, all of
- * which have the age of the first. Owned by the connection's loop.
+ * The last time at which the broker had read all that a client had sent. Input that accumulates during a pause or a
+ * suspension of reads can take many reads, all of which date from that time. A parameter {@code polledNanos} is
+ * {@link SocketPollTracker#getPolledTimeNanos}. Owned by the connection's loop.
  */
 final class SocketBacklog {
-    /**
-     * Exceeds Linux's default limits of both socket buffers together, so input is newer than the read that precedes it
-     * by this much.
-     */
-    static final int MAX_BYTES = 16 << 20;
+    /** Four times Linux's default limit. The broker cannot query the client's socket. */
+    static final int MAX_SEND_BUFFER_BYTES = 16 << 20;
 
     /**
      * Half of Linux's initial receive window. Behind a larger backlog, more input may have waited in the client's send
@@ -25,27 +23,34 @@ final class SocketBacklog {
      * Covers the round trips in which that input arrives. The pauses of a client that sends new requests soon add up to
      * it.
      */
-    private static final long MAX_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long MAX_REFILL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** Input that is read this soon after a suspension was already in the socket. */
-    private static final long MAX_POLL_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private final IntSupplier receiveBufferBytes;
 
-    /** A shorter suspension of reads is not reported as a delay. */
-    private static final long MAX_READ_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(ClientActivity.MAX_READ_DELAY_MS);
-
-    private boolean active;
-    private boolean lastBufferFull;
+    /** The client has sent the input of the last read, and all later input, after this time. */
     private long startNanos;
-    private long firstReadNanos;
-    private long lastReadNanos;
-    private long readByteCount;
+
+    /** Whether the last read was later than the resolution of {@link #startNanos}. */
+    private boolean isDelayed;
+
     private boolean reading = true;
+    private boolean lastBufferFull;
+
+    /** Whether the last read emptied the socket, and no suspension has followed. */
+    private boolean isDrained = true;
+
+    private long lastReadNanos;
+
+    /** The last read, or the end of a later suspension. */
     private long readableSinceNanos;
 
-    /** Whether a suspension has ended since the first read. */
-    private boolean wasSuspended;
+    /** The first read of the backlog, or of its last {@link #bufferedByteCount} bytes. */
+    private long firstReadNanos;
 
-    /** For how long in total the broker has waited for input since the first read. */
+    private long bufferedByteCount;
+    private boolean mayHaveFilledWindow;
+
+    /** For how long in total the client has sent nothing into an open window since {@link #startNanos}. */
     private long idleNanos;
 
     /** The suspension that followed the last read that emptied the socket. */
@@ -54,51 +59,45 @@ final class SocketBacklog {
     /** The bytes since that read. */
     private long queuedByteCount;
 
+    /** {@code receiveBufferBytes} returns the socket's current limit, which the kernel raises with the throughput. */
+    SocketBacklog(long nowNanos, IntSupplier receiveBufferBytes) {
+        this.receiveBufferBytes = receiveBufferBytes;
+        this.lastReadNanos = nowNanos;
+        this.readableSinceNanos = nowNanos;
+    }
+
     /** Records whether the broker reads the socket from now on. */
-    void setReading(boolean isReading, Clock clock) {
+    void setReading(boolean isReading, long nowNanos, long polledNanos) {
         if (isReading && !reading) {
-            readableSinceNanos = clock.getMonotonicNanos();
-            wasSuspended = true;
+            readableSinceNanos = nowNanos;
+            isDrained = false;
+        } else if (!isReading && reading) {
+            advanceStart(polledNanos);
         }
         reading = isReading;
     }
 
-    /**
-     * Records one read of the socket, before any decryption.
-     *
-     * @param delayNanos for how long the broker has not polled the socket, or 0
-     * @param continuesFrame whether the previous input ended inside a request, whose rest may have waited for the
-     *     receive window
-     */
-    void recordRead(long nowNanos, long delayNanos, int byteCount, boolean isBufferFull, boolean continuesFrame) {
+    /** Records one read of the socket, before any decryption. */
+    void recordRead(long nowNanos, long polledNanos, int byteCount, boolean isBufferFull) {
         if (reading && !lastBufferFull) {
             suspensionNanos = readableSinceNanos - lastReadNanos;
             queuedByteCount = 0;
-            idleNanos += Math.max(nowNanos - delayNanos - readableSinceNanos, 0);
+            idleNanos += Math.max((isLate(polledNanos, nowNanos) ? polledNanos : nowNanos) - readableSinceNanos, 0);
+        } else if (reading) {
+            idleNanos += Math.max(polledNanos - readableSinceNanos, 0);
         }
-        boolean followsFullBuffer = lastBufferFull && nowNanos - delayNanos - lastReadNanos <= MAX_READ_GAP_NANOS;
-        boolean refillsWindow = !lastBufferFull && readByteCount >= MIN_WINDOW_BYTES && idleNanos <= MAX_IDLE_NANOS;
-        boolean continuesBacklog = active && (followsFullBuffer || refillsWindow || continuesFrame);
-        if (!continuesBacklog || readByteCount >= MAX_BYTES) {
-            idleNanos = 0;
-            suspensionNanos = 0;
-            boolean waitedInSuspension = readByteCount > 0
-                    && (lastBufferFull || isBufferFull)
-                    && readableSinceNanos != lastReadNanos
-                    && nowNanos - delayNanos - readableSinceNanos <= MAX_POLL_LATENCY_NANOS;
-            long waitNanos = waitedInSuspension ? Math.max(delayNanos, nowNanos - lastReadNanos) : delayNanos;
-            if (continuesBacklog && wasSuspended) {
-                // The suspensions have refilled the socket.
-                waitNanos = Math.max(waitNanos, nowNanos - firstReadNanos);
-            }
-            wasSuspended = false;
-            active = waitNanos > 0;
-            startNanos = nowNanos - waitNanos;
+        advanceStart(polledNanos);
+        if (exceedsSocketBuffers()) {
+            startNanos = firstReadNanos;
+            bufferedByteCount = 0;
+        }
+        if (bufferedByteCount == 0) {
             firstReadNanos = nowNanos;
-            readByteCount = 0;
         }
-        readByteCount += byteCount;
+        bufferedByteCount += byteCount;
         queuedByteCount += byteCount;
+        isDelayed = isLate(startNanos, nowNanos);
+        mayHaveFilledWindow |= isDelayed && bufferedByteCount >= MIN_WINDOW_BYTES;
         if (!isBufferFull && queuedByteCount < MIN_WINDOW_BYTES) {
             // The window was open throughout the suspension, so the client had nothing more to send.
             idleNanos += suspensionNanos;
@@ -107,15 +106,41 @@ final class SocketBacklog {
         lastReadNanos = nowNanos;
         readableSinceNanos = nowNanos;
         lastBufferFull = isBufferFull;
+        isDrained = !isBufferFull;
     }
 
-    /** Returns for how long the input of the last read may have waited, or 0 if it is not part of a backlog. */
+    /** Returns for how long the input of the last read may have waited, or 0 if that is below the resolution. */
     long getDelayNanos(long nowNanos) {
-        return active ? nowNanos - startNanos : 0;
+        return isDelayed ? nowNanos - startNanos : 0;
     }
 
     /** Returns whether the kernel's last receive time is also when the client sent the last byte of the last read. */
     boolean isSendTimeOfLastByte(long receiveTimeNanos) {
-        return !lastBufferFull && (!active || receiveTimeNanos - firstReadNanos <= 0);
+        return !lastBufferFull && (!isDelayed || receiveTimeNanos - firstReadNanos <= 0);
+    }
+
+    /** Ends the backlog if the socket was empty at or after {@code polledNanos}, and the window blocked no input. */
+    private void advanceStart(long polledNanos) {
+        // A poll without a read shows an empty socket. The rest of a full buffer may follow in a later task.
+        boolean hasEmptyPoll =
+                lastBufferFull ? isLate(readableSinceNanos, polledNanos) : polledNanos - readableSinceNanos > 0;
+        boolean wasEmpty = reading && (isDrained || hasEmptyPoll);
+        if (wasEmpty && (!mayHaveFilledWindow || idleNanos > MAX_REFILL_NANOS)) {
+            startNanos = polledNanos;
+            bufferedByteCount = 0;
+            mayHaveFilledWindow = false;
+            idleNanos = 0;
+            suspensionNanos = 0;
+        }
+    }
+
+    /** Returns whether the client cannot have written the next byte before {@link #firstReadNanos}. */
+    private boolean exceedsSocketBuffers() {
+        return bufferedByteCount >= MAX_SEND_BUFFER_BYTES
+                && bufferedByteCount - MAX_SEND_BUFFER_BYTES >= receiveBufferBytes.getAsInt();
+    }
+
+    private static boolean isLate(long earliestNanos, long nowNanos) {
+        return nowNanos - earliestNanos > SocketPollTracker.RESOLUTION_NANOS;
     }
 }

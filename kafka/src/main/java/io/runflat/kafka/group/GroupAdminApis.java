@@ -2,8 +2,8 @@ package io.runflat.kafka.group;
 
 import static io.runflat.kafka.group.GroupErrors.toErrorCode;
 
+import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.groups.GroupCoordinators;
-import io.runflat.groups.model.CommitOrigin;
 import io.runflat.groups.model.GroupDescription;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupListing;
@@ -168,7 +168,7 @@ final class GroupAdminApis implements ApiFamily {
     }
 
     private void deleteGroups(DeleteGroupsRequestData request, RequestContext context) {
-        CommitOrigin origin = context.getCommitOrigin();
+        RequestOrigin origin = context.getOrigin();
         MultiGroupRequest.serveGroups(
                 context,
                 request.groupsNames(),

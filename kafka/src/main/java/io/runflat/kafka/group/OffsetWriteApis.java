@@ -94,7 +94,7 @@ final class OffsetWriteApis implements ApiFamily {
                 offsets);
         coordinators.commitOffsets(
                 commit,
-                context.getCommitOrigin(),
+                context.getOrigin(),
                 errors -> context.buildResponse(
                         offsets.size(), () -> createCommitResponse(request, image, permissions, errors)));
     }
@@ -138,7 +138,7 @@ final class OffsetWriteApis implements ApiFamily {
         coordinators.deleteOffsets(
                 request.groupId(),
                 partitionIds,
-                context.getCommitOrigin(),
+                context.getOrigin(),
                 errors -> context.buildResponse(
                         partitionIds.size(), () -> createDeleteResponse(request, image, permissions, errors)));
     }

@@ -9,17 +9,17 @@ import org.junit.jupiter.api.Test;
 class ConnectionIdleTimeTest {
     @Test
     void responseToAPossiblyDelayedRequestCountsOnlyFromItsCloseDeadline() {
-        ConnectionIdleTime idleTime = new ConnectionIdleTime(0, 7);
+        ConnectionIdleTime idleTime = new ConnectionIdleTime(0);
         idleTime.recordRead(MILLISECONDS.toNanos(3_000));
-        idleTime.recordResponse(ApiKeys.HEARTBEAT, MILLISECONDS.toNanos(3_001), 8);
+        idleTime.recordResponse(ApiKeys.HEARTBEAT, MILLISECONDS.toNanos(3_001));
 
         idleTime.recordRead(MILLISECONDS.toNanos(3_499));
-        assertThat(idleTime.getStartVersion()).isEqualTo(7);
+
         assertThat(idleTime.getLengthNanos()).isEqualTo(MILLISECONDS.toNanos(3_499));
-        idleTime.recordResponse(ApiKeys.HEARTBEAT, MILLISECONDS.toNanos(3_500), 9);
+        idleTime.recordResponse(ApiKeys.HEARTBEAT, MILLISECONDS.toNanos(3_500));
 
         idleTime.recordRead(MILLISECONDS.toNanos(3_510));
-        assertThat(idleTime.getStartVersion()).isEqualTo(9);
+
         assertThat(idleTime.getLengthNanos()).isEqualTo(MILLISECONDS.toNanos(10));
     }
 }

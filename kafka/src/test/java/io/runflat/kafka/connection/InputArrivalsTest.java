@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 final class InputArrivalsTest {
     @Test
     void readsBeyondTheLimitShareAnIntervalThatContainsEachOfThem() {
-        int readCount = 3 * InputArrivals.MAX_RANGE_COUNT;
+        int readCount = 2 * InputArrivals.FREE_RANGE_COUNT;
         InputArrivals arrivals = new InputArrivals();
         for (int timeNanos = 1; timeNanos <= readCount; timeNanos++) {
             ArrivalInterval arrival = ArrivalInterval.createExact(timeNanos);
@@ -16,13 +16,45 @@ final class InputArrivalsTest {
         }
 
         for (int timeNanos = 1; timeNanos <= readCount; timeNanos++) {
-            arrivals.recordConsumption(readCount - timeNanos);
-            boolean isExact = timeNanos < InputArrivals.MAX_RANGE_COUNT || timeNanos == readCount;
+            arrivals.recordConsumption(readCount - timeNanos, true);
+            boolean isExact = timeNanos < InputArrivals.FREE_RANGE_COUNT || timeNanos == readCount;
             assertThat(arrivals.getArrival())
                     .isEqualTo(
                             isExact
                                     ? ArrivalInterval.createExact(timeNanos)
-                                    : new ArrivalInterval(InputArrivals.MAX_RANGE_COUNT, readCount));
+                                    : new ArrivalInterval(InputArrivals.FREE_RANGE_COUNT, readCount));
         }
+    }
+
+    @Test
+    void anyNumberOfQueuedRequestsKeepTheirOwnTimes() {
+        int requestCount = 1_000;
+        InputArrivals arrivals = new InputArrivals();
+        for (int timeNanos = 1; timeNanos <= requestCount; timeNanos++) {
+            recordExactRead(arrivals, InputArrivals.BYTES_PER_RANGE, timeNanos);
+        }
+
+        for (int timeNanos = 1; timeNanos <= requestCount; timeNanos++) {
+            arrivals.recordConsumption((long) (requestCount - timeNanos) * InputArrivals.BYTES_PER_RANGE, true);
+            assertThat(arrivals.getArrival()).isEqualTo(ArrivalInterval.createExact(timeNanos));
+        }
+    }
+
+    @Test
+    void requestIsAsOldAsItsFirstByte() {
+        InputArrivals arrivals = new InputArrivals();
+        recordExactRead(arrivals, 10, 1);
+        arrivals.recordConsumption(0, false);
+        recordExactRead(arrivals, 30, 2);
+
+        arrivals.recordConsumption(20, true);
+        assertThat(arrivals.getArrival()).isEqualTo(ArrivalInterval.createExact(1));
+        arrivals.recordConsumption(0, true);
+        assertThat(arrivals.getArrival()).isEqualTo(ArrivalInterval.createExact(2));
+    }
+
+    private static void recordExactRead(InputArrivals arrivals, int byteCount, long timeNanos) {
+        ArrivalInterval arrival = ArrivalInterval.createExact(timeNanos);
+        arrivals.recordRead(byteCount, arrival, arrival);
     }
 }

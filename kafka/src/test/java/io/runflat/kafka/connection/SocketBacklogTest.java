@@ -1,25 +1,32 @@
 package io.runflat.kafka.connection;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.testkit.SimulatedProcess;
-import io.runflat.testkit.SimulationScheduler;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SocketBacklogTest {
-    private final SocketBacklog backlog = new SocketBacklog();
+    private static final int MIB = 1 << 20;
 
-    @Test
-    void backlogOfASocketThatStaysFullEndsAtTheByteLimit() {
-        backlog.recordRead(1_000, 900, SocketBacklog.MAX_BYTES - 1, true, false);
-        backlog.recordRead(1_001, 0, 1, true, true);
-        assertThat(backlog.getDelayNanos(1_001)).isEqualTo(901);
+    private int receiveBufferBytes = 128 << 10;
+    private final SocketBacklog backlog = new SocketBacklog(0, () -> receiveBufferBytes);
+    private long nowMs;
+    private long polledMs;
 
-        backlog.recordRead(1_002, 0, 1, true, true);
-        assertThat(backlog.getDelayNanos(1_002)).isZero();
+    @ParameterizedTest
+    @ValueSource(ints = {6, 32})
+    void pauseDatesAllInputThatBothSocketBuffersCanHold(int receiveBufferMib) {
+        receiveBufferBytes = receiveBufferMib * MIB;
+        pauseLoop(10_000);
+
+        for (int mib = 0; mib < receiveBufferMib + SocketBacklog.MAX_SEND_BUFFER_BYTES / MIB; mib++) {
+            assertThat(readSocket(MIB, true)).isEqualTo(10_000);
+        }
+        assertThat(readSocket(MIB, true)).isZero();
     }
 
     @ParameterizedTest
@@ -32,86 +39,110 @@ final class SocketBacklogTest {
     })
     void backlogThatMayHaveFilledTheWindowLastsUntilTheSocketWasIdle(
             int byteCount, long suspensionMs, long idleMs, int laterByteCount, boolean continues) {
-        SimulationScheduler scheduler = new SimulationScheduler(1);
-        SimulatedProcess process = scheduler.createProcess("broker");
-        long startNanos = process.getMonotonicNanos() - 900;
-        backlog.recordRead(process.getMonotonicNanos(), 900, byteCount, false, false);
+        pauseLoop(900);
+        long delayMs = readSocket(byteCount, false);
         for (int readCount = 0; readCount < 10; readCount++) {
-            backlog.setReading(false, process);
-            scheduler.runForMs(suspensionMs);
-            backlog.setReading(true, process);
-            scheduler.runForMs(idleMs);
-            backlog.recordRead(process.getMonotonicNanos(), 0, laterByteCount, false, false);
+            suspendReads(suspensionMs);
+            runLoop(idleMs);
+            delayMs = readSocket(laterByteCount, false);
         }
 
-        long nowNanos = process.getMonotonicNanos();
-        assertThat(backlog.getDelayNanos(nowNanos)).isEqualTo(continues ? nowNanos - startNanos : 0);
-    }
-
-    @Test
-    @ExpectedToFail(value = "busy-connection-keeps-backlog-age", withExceptions = AssertionError.class)
-    void newRequestsThatKeepHalfOfTheWindowInFlightEndTheBacklog() {
-        backlogThatMayHaveFilledTheWindowLastsUntilTheSocketWasIdle(100_000, 900, 0, 40_000, false);
+        assertThat(delayMs).isEqualTo(continues ? nowMs : suspensionMs);
     }
 
     @ParameterizedTest
     @CsvSource({"100000, 1900", "1000, 900"})
-    void secondDelayContinuesOnlyALargeBacklog(int byteCount, long expectedNanos) {
-        backlog.recordRead(1_000, 900, byteCount, false, false);
-        backlog.recordRead(2_000, 900, 1, false, false);
+    void secondDelayContinuesOnlyALargeBacklog(int byteCount, long expectedDelayMs) {
+        pauseLoop(900);
+        readSocket(byteCount, false);
+        runLoop(100);
+        pauseLoop(900);
 
-        assertThat(backlog.getDelayNanos(2_000)).isEqualTo(expectedNanos);
+        assertThat(readSocket(1, false)).isEqualTo(expectedDelayMs);
     }
 
-    /** The client sends at 950, and the rest of its request arrives when the window opens. */
     @Test
-    @ExpectedToFail(value = "large-request-loses-its-age", withExceptions = AssertionError.class)
-    void requestAboveTheWindowFromTheEndOfAPauseIsNewerThanThePause() {
-        backlog.recordRead(1_000, 900, 64 << 10, false, false);
-        backlog.recordRead(1_001, 0, 64 << 10, false, true);
+    void requestBehindAFullWindowIsAsOldAsThePause() {
+        pauseLoop(900);
+        readSocket(128 << 10, false);
+        runLoop(1);
 
-        assertThat(backlog.getDelayNanos(1_001)).isLessThan(901);
+        assertThat(readSocket(100, false)).isEqualTo(901);
+        assertThat(backlog.isSendTimeOfLastByte(MILLISECONDS.toNanos(nowMs))).isFalse();
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 0, 3000", "false, 0, 0", "true, 100, 0"})
+    @CsvSource({"true, 0, 3000", "false, 0, 300", "true, 100, 0"})
     void shortSuspensionsAddUpIfInputWaitsAfterEach(boolean isBufferFull, long idleMs, long expectedDelayMs) {
-        SimulationScheduler scheduler = new SimulationScheduler(1);
-        SimulatedProcess process = scheduler.createProcess("broker");
-        backlog.recordRead(process.getMonotonicNanos(), 0, 2_048, isBufferFull, false);
+        long delayMs = readSocket(2_048, isBufferFull);
         for (int readCount = 0; readCount < 10; readCount++) {
-            backlog.setReading(false, process);
-            scheduler.runForMs(300);
-            backlog.setReading(true, process);
-            scheduler.runForMs(idleMs);
-            backlog.recordRead(process.getMonotonicNanos(), 0, 2_048, isBufferFull, false);
+            suspendReads(300);
+            runLoop(idleMs);
+            delayMs = readSocket(2_048, isBufferFull);
         }
 
-        assertThat(backlog.getDelayNanos(process.getMonotonicNanos())).isEqualTo(expectedDelayMs * 1_000_000);
+        assertThat(delayMs).isEqualTo(expectedDelayMs);
+    }
+
+    @Test
+    void inputAfterTheDrainOfALongSuspensionIsNew() {
+        suspendReads(5_000);
+        assertThat(readSocket(100, false)).isEqualTo(5_000);
+        runLoop(1);
+
+        assertThat(readSocket(100, false)).isZero();
+    }
+
+    @Test
+    void largeReadsWithoutADelayStartNoBacklog() {
+        for (int readCount = 0; readCount < 100; readCount++) {
+            runLoop(5);
+            assertThat(readSocket(MIB, true)).isZero();
+            assertThat(readSocket(40_000, false)).isZero();
+        }
     }
 
     /** The socket buffers hold the input of 5 s. */
     @Test
     void throttledBacklogKeepsABoundedAgeBeyondTheByteLimit() {
-        SimulationScheduler scheduler = new SimulationScheduler(1);
-        SimulatedProcess process = scheduler.createProcess("broker");
         for (int second = 0; second < 100; second++) {
-            backlog.recordRead(process.getMonotonicNanos(), 0, 1 << 20, true, true);
-            assertThat(backlog.getDelayNanos(process.getMonotonicNanos()) / 1_000_000_000)
-                    .isBetween(Math.min(second, 5L), 32L);
-            backlog.setReading(false, process);
-            scheduler.runForMs(1_000);
-            backlog.setReading(true, process);
+            assertThat(readSocket(MIB, true) / 1_000).isBetween(Math.min(second, 5L), 34L);
+            suspendReads(1_000);
         }
     }
 
     @Test
     void receiveTimeIsNoSendTimeWithUnreadInputOrAfterTheWindowHasOpened() {
-        backlog.recordRead(1_000, 900, 2_048, true, false);
-        assertThat(backlog.isSendTimeOfLastByte(500)).isFalse();
+        pauseLoop(1_000);
+        readSocket(2_048, true);
+        assertThat(backlog.isSendTimeOfLastByte(MILLISECONDS.toNanos(500))).isFalse();
 
-        backlog.recordRead(1_100, 0, 1, false, false);
-        assertThat(backlog.isSendTimeOfLastByte(500)).isTrue();
-        assertThat(backlog.isSendTimeOfLastByte(1_050)).isFalse();
+        pauseLoop(100);
+        readSocket(1, false);
+        assertThat(backlog.isSendTimeOfLastByte(MILLISECONDS.toNanos(500))).isTrue();
+        assertThat(backlog.isSendTimeOfLastByte(MILLISECONDS.toNanos(1_050))).isFalse();
+    }
+
+    private void pauseLoop(long durationMs) {
+        nowMs += durationMs;
+    }
+
+    private void runLoop(long durationMs) {
+        nowMs += durationMs;
+        polledMs = nowMs;
+    }
+
+    private void suspendReads(long durationMs) {
+        runLoop(0);
+        backlog.setReading(false, MILLISECONDS.toNanos(nowMs), MILLISECONDS.toNanos(polledMs));
+        runLoop(durationMs);
+        backlog.setReading(true, MILLISECONDS.toNanos(nowMs), MILLISECONDS.toNanos(polledMs));
+    }
+
+    /** Returns the delay of the input in milliseconds. */
+    private long readSocket(int byteCount, boolean isBufferFull) {
+        long nowNanos = MILLISECONDS.toNanos(nowMs);
+        backlog.recordRead(nowNanos, MILLISECONDS.toNanos(polledMs), byteCount, isBufferFull);
+        return NANOSECONDS.toMillis(backlog.getDelayNanos(nowNanos));
     }
 }

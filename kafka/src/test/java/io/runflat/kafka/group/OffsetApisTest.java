@@ -208,6 +208,31 @@ class OffsetApisTest {
     }
 
     @Test
+    void dropsRetransmittedCommitWhoseCloseIsLost() {
+        WireClient idleClient = new WireClient(cluster, 0);
+        cluster.runForMs(30_000);
+        commitOffsets(9, "", 0);
+        idleClient.acknowledgesProbes = false;
+
+        commitPartition(idleClient, 0, 40);
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(42);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {100, 700})
+    void dropsDeletionOfAConnectedClientWithATimeoutBelowASecond(long timeoutMs) {
+        WireClient connectedClient = new WireClient(cluster, 0);
+        cluster.runForMs(5_000);
+        commitOffsets(9, "", 0);
+        connectedClient.readDelayNanos = Duration.ofMillis(timeoutMs).toNanos();
+
+        sendDeletion(connectedClient, ApiKeys.DELETE_GROUPS);
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(42);
+    }
+
+    @Test
     void dropsLateCommitBehindOneOfAnotherPartition() {
         WireClient idleClient = new WireClient(cluster, 0);
         cluster.runForMs(30_000);

@@ -4,8 +4,6 @@ import io.runflat.common.EventLoop;
 import io.runflat.control.protocol.ArrivalInterval;
 import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.groups.GroupCluster;
-import io.runflat.groups.model.CommitOrigin;
-import io.runflat.groups.model.CommitPeriod;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
@@ -14,6 +12,7 @@ import io.runflat.kafka.protocol.ClientSoftware;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -24,17 +23,20 @@ import org.apache.kafka.common.protocol.MessageUtil;
 
 /** Calls the handlers of one broker. Requests and responses pass through the codec of their version. */
 final class WireClient {
+    private static final AtomicLong CONNECTION_COUNT = new AtomicLong();
+
     private final GroupCluster cluster;
     private final int brokerId;
     private final ApiRegistry registry = new ApiRegistry(() -> false);
 
     private final Object connectionKey = new Object();
-    private final CommitPeriod commitPeriod = new CommitPeriod();
+
     private final ConnectionIdleTime idleTime;
-    private final long acceptTimeNanos;
+    private final long connectionId = CONNECTION_COUNT.incrementAndGet();
     Permissions permissions = Permissions.UNRESTRICTED;
     boolean heapAvailable = true;
     long closeTimeNanos = Long.MAX_VALUE;
+    boolean acknowledgesProbes = true;
     long readDelayNanos;
     String clientId = "client";
     ClientSoftware software = ClientSoftware.OTHER;
@@ -42,8 +44,7 @@ final class WireClient {
     WireClient(GroupCluster cluster, int brokerId) {
         this.cluster = cluster;
         this.brokerId = brokerId;
-        this.acceptTimeNanos = getMonotonicNanos();
-        this.idleTime = new ConnectionIdleTime(acceptTimeNanos, 0);
+        this.idleTime = new ConnectionIdleTime(getMonotonicNanos());
         new GroupApis(cluster.getBroker(brokerId), cluster.getShards(brokerId)).registerHandlers(registry);
     }
 
@@ -63,7 +64,7 @@ final class WireClient {
         ApiMessage response = cluster.awaitResult(GroupCluster.<ApiMessage>startCall(
                 callback -> api.handler().accept(received, new Context((short) version, callback))));
         if (getMonotonicNanos() < closeTimeNanos) {
-            idleTime.recordResponse(api.key(), getMonotonicNanos(), 0);
+            idleTime.recordResponse(api.key(), getMonotonicNanos());
         }
         return responseType.cast(
                 transcodeMessage(response, api.key().messageType.newResponse(), (short) version));
@@ -124,14 +125,10 @@ final class WireClient {
                     nowNanos,
                     new ArrivalInterval(nowNanos - readDelayNanos, nowNanos),
                     idleTime.getLengthNanos(),
-                    0,
-                    acceptTimeNanos,
-                    () -> getMonotonicNanos() < closeTimeNanos);
-        }
-
-        @Override
-        public CommitOrigin getCommitOrigin() {
-            return new CommitOrigin(getOrigin(), commitPeriod, idleTime.getMinSendTimeNanos());
+                    idleTime.getMinSendTimeNanos(),
+                    connectionId,
+                    () -> getMonotonicNanos() < closeTimeNanos,
+                    () -> acknowledgesProbes);
         }
 
         @Override

@@ -4,6 +4,7 @@ import io.runflat.common.Checks;
 import io.runflat.groups.GroupCoordinators;
 import io.runflat.lifecycle.BrokerLifecycle;
 import io.runflat.lifecycle.ControllerChannel;
+import io.runflat.lifecycle.MetadataListener;
 import io.runflat.replication.Shards;
 import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.replication.shard.ReplicaManager;
@@ -100,8 +101,8 @@ public final class BrokerNode {
     }
 
     /** Registers with the controller, retrying without limit. Completes when the broker is serving. */
-    public CompletableFuture<Void> start() {
-        return lifecycle.start(List.of(replicaManager));
+    public CompletableFuture<Void> start(MetadataListener frontEnd) {
+        return lifecycle.start(List.of(replicaManager, frontEnd));
     }
 
     public CompactionWorker.Statistics getCompactionStatistics() {

@@ -109,7 +109,7 @@ final class BrokerProcess extends NodeProcess {
             }
         }
         components = started;
-        node.start().join();
+        node.start(kafkaServer.getMetadataListener()).join();
     }
 
     @Override

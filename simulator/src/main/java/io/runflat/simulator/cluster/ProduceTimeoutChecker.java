@@ -23,8 +23,13 @@ final class ProduceTimeoutChecker {
     private int requestCount;
     private int responseCount;
 
-    /** The index of the next response's size field, relative to the next flushed message. */
-    private int nextResponseIndex;
+    /** The bytes of the current response that follow the last flushed message, without its size field. */
+    private int remainingByteCount;
+
+    /** A probe flushes only the first byte of a size field. */
+    private int sizeByteCount;
+
+    private int partialSize;
 
     ProduceTimeoutChecker(List<EventLoop> loops, BooleanSupplier connectionOpen) {
         this.loops = loops;
@@ -44,11 +49,16 @@ final class ProduceTimeoutChecker {
     }
 
     void recordResponses(ByteBuf message) {
-        while (nextResponseIndex < message.readableBytes()) {
-            nextResponseIndex += Integer.BYTES + message.getInt(message.readerIndex() + nextResponseIndex);
-            responseCount++;
+        int index = remainingByteCount;
+        while (index < message.readableBytes()) {
+            partialSize = (partialSize << Byte.SIZE) | message.getUnsignedByte(message.readerIndex() + index++);
+            if (++sizeByteCount == Integer.BYTES) {
+                index += partialSize;
+                sizeByteCount = 0;
+                responseCount++;
+            }
         }
-        nextResponseIndex -= message.readableBytes();
+        remainingByteCount = index - message.readableBytes();
     }
 
     private void checkProgress(int requestIndex, int timeoutMs, int elapsedMs, int loopIndex) {

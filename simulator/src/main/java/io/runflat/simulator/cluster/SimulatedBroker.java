@@ -295,7 +295,7 @@ public final class SimulatedBroker extends SimulatedMachine {
         for (Shard shard : opened.getShards().getShards()) {
             shard.getLoop().execute(() -> shard.addReplicaListener(replicaListener));
         }
-        handleCompletion(opened.start(), _ -> LOG.info("{} is serving", this));
+        handleCompletion(opened.start(clientListener.getMetadataListener()), _ -> LOG.info("{} is serving", this));
     }
 
     private BrokerEnvironment.Disk attachDisk(SimulatedProcess process, SimulatedDisk disk) {

@@ -6,6 +6,7 @@ import io.runflat.kafka.KafkaServer;
 import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.kafka.group.GroupApis;
 import io.runflat.kafka.security.SecurityConfig;
+import io.runflat.lifecycle.MetadataListener;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.replication.Shard;
 import io.runflat.server.node.BrokerNode;
@@ -58,6 +59,10 @@ final class SimulatedListener {
     /** A service has one loop, so there is one for each {@code index} below the run's maximum shard count. */
     static String getServiceName(int index) {
         return "kafka-" + index;
+    }
+
+    MetadataListener getMetadataListener() {
+        return server.getMetadataListener();
     }
 
     CompletableFuture<Void> drainConnections() {

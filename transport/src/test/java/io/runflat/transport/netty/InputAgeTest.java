@@ -4,14 +4,21 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.runflat.common.Endpoint;
 import io.runflat.common.SocketPollTracker;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -48,6 +55,76 @@ class InputAgeTest {
             assertThat(arrival.join().earliestNanos()).isLessThan(writeStartNanos);
             // The kernel's tick count can lag on a machine that is starved of CPU.
             assertThat(arrival.join().latestNanos()).isGreaterThan(writeStartNanos - MILLISECONDS.toNanos(100));
+        }
+    }
+
+    /** One poll of Netty returns at most 4,096 sockets. The loop stalls in a read handler. */
+    @Test
+    void boundsHoldForMoreReadySocketsThanOnePollReturns() throws Exception {
+        int socketCount = 5_000;
+        CountDownLatch accepts = new CountDownLatch(socketCount);
+        BlockingQueue<Long> earliestTimes = new LinkedBlockingQueue<>();
+        List<Socket> sockets = new ArrayList<>();
+        try (SocketListener listener = SocketListener.bind(
+                new Endpoint("127.0.0.1", 0), loop, List.of(loop), ByteBufAllocator.DEFAULT, channel -> {
+                    polls.addSockets(1);
+                    accepts.countDown();
+                    channel.pipeline().addLast(new SimpleChannelInboundHandler<Object>() {
+                        @Override
+                        protected void channelRead0(ChannelHandlerContext context, Object message) {
+                            long nowNanos = System.nanoTime();
+                            if (stallStart.complete(true)) {
+                                stallEnd.join();
+                            } else {
+                                earliestTimes.add(nowNanos - polls.getReadDelayNanos(nowNanos));
+                            }
+                        }
+                    });
+                })) {
+            while (sockets.size() < socketCount) {
+                sockets.add(new Socket(InetAddress.getLoopbackAddress(), listener.getPort()));
+            }
+            accepts.await();
+            sockets.getFirst().getOutputStream().write(1);
+            stallStart.join();
+            long writeStartNanos = System.nanoTime();
+            for (Socket socket : sockets) {
+                socket.getOutputStream().write(1);
+            }
+            Thread.sleep(200);
+            stallEnd.complete(true);
+
+            for (int index = 0; index < socketCount; index++) {
+                assertThat(earliestTimes.take()).isLessThan(writeStartNanos);
+            }
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    void outputIsAcknowledgedOnlyByAnOpenSocket() throws Exception {
+        CompletableFuture<Channel> accepted = new CompletableFuture<>();
+        try (SocketListener listener = SocketListener.bind(
+                new Endpoint("127.0.0.1", 0), loop, List.of(loop), ByteBufAllocator.DEFAULT, channel -> {
+                    // The channel then stays open after the peer's close.
+                    channel.config().setAutoRead(false).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+                    accepted.complete(channel);
+                })) {
+            try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), listener.getPort())) {
+                accepted.join()
+                        .writeAndFlush(Unpooled.wrappedBuffer(new byte[1]))
+                        .sync();
+                assertThat(socket.getInputStream().read()).isZero();
+                while (!SocketStatistics.isOutputAcknowledged(accepted.join())) {
+                    Thread.sleep(1);
+                }
+            }
+            accepted.join().writeAndFlush(Unpooled.wrappedBuffer(new byte[1])).sync();
+
+            assertThat(SocketStatistics.isOutputAcknowledged(accepted.join())).isFalse();
         }
     }
 
