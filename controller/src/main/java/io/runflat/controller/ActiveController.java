@@ -101,7 +101,7 @@ final class ActiveController {
         this.random = random;
         this.writer = writer;
         this.state = writer.getState();
-        this.adminQueue = new AdminQueue(loop, writer::getRecordCount);
+        this.adminQueue = new AdminQueue(loop, writer);
         this.resourceVersions = new ResourceVersions(writer.getCommittedVersion());
         this.partitions = new PartitionControl(writer, config.substitutes());
         this.brokers = new BrokerControl(
@@ -156,6 +156,7 @@ final class ActiveController {
 
     void handleCommit() {
         writer.flushBatch();
+        adminQueue.handleCommit();
         responses.sendReadyResponses();
     }
 

@@ -1,17 +1,17 @@
 package io.runflat.controller;
 
+import io.runflat.control.log.MetadataWriter;
 import io.runflat.common.EventLoop;
 import io.runflat.common.TokenBucket;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.controller.service.ControllerResponder;
 import java.util.ArrayDeque;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs the requests that clients cause in arrival order and in at most half of the loop's time, so that heartbeats and
- * ISR changes pass them.
+ * ISR changes pass them. They also wait while the writer has a large batch that it cannot append.
  */
 final class AdminQueue {
     private static final Logger LOG = LoggerFactory.getLogger(AdminQueue.class);
@@ -22,14 +22,14 @@ final class AdminQueue {
     private record Request(Runnable handler, ControllerResponder responder) {}
 
     private final EventLoop loop;
-    private final LongSupplier recordCount;
+    private final MetadataWriter writer;
     private final TokenBucket busyTime;
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
+    private boolean awaitsCommit;
 
-    /** {@code recordCount} returns how many metadata records have been written. */
-    AdminQueue(EventLoop loop, LongSupplier recordCount) {
+    AdminQueue(EventLoop loop, MetadataWriter writer) {
         this.loop = loop;
-        this.recordCount = recordCount;
+        this.writer = writer;
         this.busyTime = new TokenBucket(
                 BUSY_NANOS_PER_SECOND, BURST_NANOS, loop.getClock().getMonotonicNanos());
     }
@@ -46,6 +46,13 @@ final class AdminQueue {
         }
     }
 
+    void handleCommit() {
+        if (awaitsCommit) {
+            awaitsCommit = false;
+            loop.execute(this::runRequests);
+        }
+    }
+
     /** Called when the term ends. These requests wrote nothing, so they are safe to resend. */
     void failAll() {
         requests.forEach(request -> request.responder().sendFailure(ControllerError.NOT_CONTROLLER));
@@ -54,6 +61,10 @@ final class AdminQueue {
 
     private void runRequests() {
         while (!requests.isEmpty()) {
+            if (writer.isBatchLarge()) {
+                awaitsCommit = true;
+                return;
+            }
             long startNanos = loop.getClock().getMonotonicNanos();
             long waitNanos = busyTime.getWaitNanos(startNanos);
             if (waitNanos > 0) {
@@ -68,11 +79,11 @@ final class AdminQueue {
 
     /** After a handler has written a record, the state may hold half of a change, so only a restart is safe. */
     private void runRequest(Request request) {
-        long initialRecordCount = recordCount.getAsLong();
+        long initialRecordCount = writer.getRecordCount();
         try {
             request.handler().run();
         } catch (RuntimeException e) {
-            if (recordCount.getAsLong() != initialRecordCount) {
+            if (writer.getRecordCount() != initialRecordCount) {
                 throw e;
             }
             LOG.error("An admin request failed before it changed anything; report this as a bug", e);

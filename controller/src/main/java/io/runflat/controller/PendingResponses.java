@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Holds each response, a rejection included, until the state that it was computed from has committed. */
 final class PendingResponses {
     private static final int MAX_PENDING_COUNT = 10_000;
+    private static final long MAX_PENDING_BYTES = 16 << 20;
     private static final long TIMEOUT_MS = 60_000;
 
     private enum Stage {
@@ -24,7 +25,9 @@ final class PendingResponses {
 
     private static final class Pending {
         private final ControllerResponder responder;
-        private final Supplier<byte @Nullable []> bodySupplier;
+        /** Null once it has returned the body, because it refers to the whole request. */
+        private @Nullable Supplier<byte @Nullable []> bodySupplier;
+
         private final boolean wroteRecords;
         private byte @Nullable [] body;
         private Stage stage;
@@ -46,6 +49,7 @@ final class PendingResponses {
     private final MetadataWriter writer;
     private final LongSupplier lowestAppliedVersion;
     private final List<Pending> responses = new ArrayList<>();
+    private long pendingBytes;
 
     /** {@code lowestAppliedVersion} is the minimum over the unfenced brokers. */
     PendingResponses(MetadataWriter writer, LongSupplier lowestAppliedVersion) {
@@ -54,12 +58,12 @@ final class PendingResponses {
     }
 
     boolean isFull() {
-        return responses.size() >= MAX_PENDING_COUNT;
+        return responses.size() >= MAX_PENDING_COUNT || pendingBytes >= MAX_PENDING_BYTES;
     }
 
     /** Leaves half of the capacity to the brokers' own requests. */
     boolean isFullForAdminRequests() {
-        return responses.size() >= MAX_PENDING_COUNT / 2;
+        return responses.size() >= MAX_PENDING_COUNT / 2 || pendingBytes >= MAX_PENDING_BYTES / 2;
     }
 
     void sendAfterCommit(ControllerResponder responder, byte[] body, boolean wroteRecords) {
@@ -94,6 +98,7 @@ final class PendingResponses {
             pending.ageMs += elapsedMs;
             boolean expired = pending.ageMs >= TIMEOUT_MS;
             if (expired) {
+                releaseBody(pending);
                 pending.responder.sendFailure(ControllerError.TIMED_OUT);
             }
             return expired;
@@ -108,12 +113,17 @@ final class PendingResponses {
                     pending.wroteRecords ? ControllerError.TIMED_OUT : ControllerError.NOT_CONTROLLER);
         }
         responses.clear();
+        pendingBytes = 0;
     }
 
     /** Returns whether the response was sent. */
     private boolean advanceResponse(Pending pending, LongSupplier appliedVersion) {
-        if (pending.body == null) {
+        if (pending.bodySupplier != null) {
             pending.body = pending.bodySupplier.get();
+            if (pending.body != null) {
+                pending.bodySupplier = null;
+                pendingBytes += pending.body.length;
+            }
         }
         if (pending.stage == Stage.AWAIT_CONDITION && pending.body != null) {
             pending.stage = Stage.AWAIT_DECISION_COMMIT;
@@ -133,8 +143,13 @@ final class PendingResponses {
         }
         boolean ready = pending.stage == Stage.AWAIT_COMMIT && writer.getCommittedVersion() >= pending.version;
         if (ready) {
+            releaseBody(pending);
             pending.responder.sendResponse(Objects.requireNonNull(pending.body));
         }
         return ready;
+    }
+
+    private void releaseBody(Pending pending) {
+        pendingBytes -= pending.body == null ? 0 : pending.body.length;
     }
 }

@@ -1,5 +1,8 @@
 package io.runflat.controller;
 
+import io.runflat.control.log.MetadataLog.Position;
+import io.runflat.control.log.CommittedMetadata;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PartitionId;
@@ -96,6 +99,28 @@ class ClusterCapacityTest {
                 .isEqualTo(Outcome.SUCCESS);
     }
 
+    /** A deletion frees capacity at once, so only this wait bounds the records that are not committed. */
+    @Test
+    void adminRequestsWaitWhileALargeBatchCannotBeAppended() {
+        cluster = new TestCluster(3, new SubstituteConfig(false, 0, 0), _ -> null, c -> c.brokerHeapBytes = 8L << 30);
+        cluster.log.setCommitsStalled(true);
+        var first = cluster.sendAsync(createRequest("appended", 100_000, 3));
+        var second = cluster.sendAsync(createRequest("batched", 10_000, 3));
+        var third = cluster.sendAsync(createRequest("queued", 1, 3));
+        cluster.scheduler.runForMs(500);
+
+        cluster.log.setCommitsStalled(false);
+        cluster.waitUntil(() -> first.isDone() && second.isDone() && third.isDone(), 5_000);
+
+        CommittedMetadata replayed = new CommittedMetadata();
+        List<Integer> countsByEntry = new ArrayList<>();
+        for (TestLog.Entry entry : cluster.log.committed) {
+            replayed.applyEntry(new Position(entry.term(), countsByEntry.size()), entry.bytes());
+            countsByEntry.add(replayed.getState().getTopics().size());
+        }
+        assertThat(countsByEntry).containsSubsequence(1, 2, 3);
+    }
+
     @Test
     void brokerAtItsReplicaLimitGetsNoSubstitute() {
         cluster = new TestCluster(3, new SubstituteConfig(true, 10_000, 100_000), _ -> null, _ -> {});
@@ -133,10 +158,12 @@ class ClusterCapacityTest {
     }
 
     private CreateTopicsRequest.Result createTopic(String name, int partitionCount, int replicationFactor) {
+        return cluster.send(createRequest(name, partitionCount, replicationFactor)).results().getFirst();
+    }
+
+    private static CreateTopicsRequest createRequest(String name, int partitionCount, int replicationFactor) {
         Topic topic = new Topic(name, partitionCount, replicationFactor, List.of(), Map.of());
-        return cluster.send(new CreateTopicsRequest(List.of(topic), TopicDefaults.STANDARD, false))
-                .results()
-                .getFirst();
+        return new CreateTopicsRequest(List.of(topic), TopicDefaults.STANDARD, false);
     }
 
     /** Appends about 20,000 characters to each topic. */

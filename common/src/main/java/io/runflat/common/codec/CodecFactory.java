@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class CodecFactory {
     private static final Map<Class<?>, ValueCodec> SCALARS = createScalarCodecs();
 
+    /** Stands for a skipped record until the enclosing list omits it. */
+    private static final Object SKIPPED = new Object();
+
     private final Set<Class<?>> enclosingRecords = new HashSet<>();
 
     private record FunctionCodec(BiConsumer<Object, ByteBuf> writer, Function<Decoder, Object> reader)
@@ -72,7 +75,7 @@ final class CodecFactory {
         return createCodec(rawType);
     }
 
-    private ValueCodec createRecordCodec(Class<?> type) {
+    private RecordCodec createRecordCodec(Class<?> type) {
         if (!enclosingRecords.add(type)) {
             throw new IllegalArgumentException("Record " + type.getName() + " is recursive");
         }
@@ -97,7 +100,7 @@ final class CodecFactory {
 
     private ValueCodec createSealedCodec(Class<?> type) {
         Map<Class<?>, Integer> tags = new HashMap<>();
-        Map<Integer, ValueCodec> codecs = new HashMap<>();
+        Map<Integer, RecordCodec> codecs = new HashMap<>();
         for (Class<?> subtype : type.getPermittedSubclasses()) {
             WireTag tag = subtype.getAnnotation(WireTag.class);
             if (tag == null || !subtype.isRecord() || codecs.containsKey(tag.value())) {
@@ -114,11 +117,11 @@ final class CodecFactory {
                 },
                 decoder -> {
                     int tag = (int) decoder.readNumber(Integer.MIN_VALUE, Integer.MAX_VALUE);
-                    ValueCodec codec = codecs.get(tag);
+                    RecordCodec codec = codecs.get(tag);
                     if (codec == null) {
                         throw new MalformedDataException(type.getSimpleName() + " has no subtype with tag " + tag);
                     }
-                    return codec.read(decoder);
+                    return decoder.skipRecord(codec.constructor().getDeclaringClass()) ? SKIPPED : codec.read(decoder);
                 });
     }
 
@@ -140,10 +143,14 @@ final class CodecFactory {
                 },
                 decoder -> {
                     Object[] elements = new Object[decoder.readLength()];
+                    int retainedCount = 0;
                     for (int index = 0; index < elements.length; index++) {
-                        elements[index] = elementCodec.read(decoder);
+                        Object element = elementCodec.read(decoder);
+                        if (element != SKIPPED) {
+                            elements[retainedCount++] = element;
+                        }
                     }
-                    return List.of(elements);
+                    return List.of(retainedCount == elements.length ? elements : Arrays.copyOf(elements, retainedCount));
                 });
     }
 

@@ -1,15 +1,18 @@
 package io.runflat.common.codec;
 
+import java.util.function.Predicate;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
 
 /** Reads primitive values, never past the end of the innermost record. */
 final class Decoder {
     private final ByteBuf input;
+    private final Predicate<Class<?>> isSkipped;
     private int endIndex;
 
-    Decoder(ByteBuf input) {
+    Decoder(ByteBuf input, Predicate<Class<?>> isSkipped) {
         this.input = input;
+        this.isSkipped = isSkipped;
         this.endIndex = input.writerIndex();
     }
 
@@ -73,6 +76,15 @@ final class Decoder {
     void endRecord(int outerEndIndex) {
         input.readerIndex(endIndex);
         endIndex = outerEndIndex;
+    }
+
+    /** Advances past the next record and returns true, if the caller of the codec does not need its {@code type}. */
+    boolean skipRecord(Class<?> type) {
+        if (!isSkipped.test(type)) {
+            return false;
+        }
+        endRecord(beginRecord());
+        return true;
     }
 
     private int readUnsignedByte() {

@@ -1,5 +1,6 @@
 package io.runflat.common.codec;
 
+import java.util.function.Predicate;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -64,15 +65,27 @@ public final class MessageCodec<T> {
      * @throws MalformedDataException unless the bytes are exactly one message
      */
     public T decode(ByteBuf input) {
-        Decoder decoder = new Decoder(input);
+        return decode(input, _ -> false);
+    }
+
+    public T decode(byte[] bytes) {
+        return decode(Unpooled.wrappedBuffer(bytes));
+    }
+
+    /**
+     * Omits the records of sealed interfaces whose class satisfies {@code isSkipped}, without reading their components.
+     * Such records must occur only as elements of lists.
+     */
+    public T decodePartially(byte[] bytes, Predicate<Class<?>> isSkipped) {
+        return decode(Unpooled.wrappedBuffer(bytes), isSkipped);
+    }
+
+    private T decode(ByteBuf input, Predicate<Class<?>> isSkipped) {
+        Decoder decoder = new Decoder(input, isSkipped);
         Object message = codec.read(decoder);
         if (decoder.getRemainingBytes() > 0) {
             throw new MalformedDataException(decoder.getRemainingBytes() + " bytes follow " + type.getSimpleName());
         }
         return type.cast(message);
-    }
-
-    public T decode(byte[] bytes) {
-        return decode(Unpooled.wrappedBuffer(bytes));
     }
 }

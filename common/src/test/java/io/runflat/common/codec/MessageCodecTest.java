@@ -70,6 +70,14 @@ class MessageCodecTest {
             new byte[] {1, 2, 3});
 
     @Test
+    void partialDecodingOmitsSkippedRecordsAndReadsWhatFollows() {
+        Message decoded = CODEC.decodePartially(CODEC.encode(MESSAGE), Shape.Label.class::equals);
+
+        assertThat(decoded.shapes()).containsExactly(new Shape.Circle(-1));
+        assertThat(decoded.table()).isEqualTo(MESSAGE.table());
+    }
+
+    @Test
     void decodesWhatItEncoded() {
         assertThat(CODEC.decode(CODEC.encode(MESSAGE)))
                 .usingRecursiveComparison()

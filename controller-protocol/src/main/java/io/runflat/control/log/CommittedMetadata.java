@@ -1,5 +1,8 @@
 package io.runflat.control.log;
 
+import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.control.log.MetadataLog.Position;
@@ -12,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,12 +66,35 @@ public final class CommittedMetadata {
             List<MetadataRecord> records,
             @Nullable MetadataHistory history) {}
 
+    private record ProposedEntry(Entry entry, byte[] bytes) {}
+
+    private final Predicate<Class<?>> isSkipped;
+    private final Queue<ProposedEntry> proposedEntries = new ArrayDeque<>();
     private MetadataState state = new MetadataState();
     private long version;
     private long provenCommittedVersion;
     private MetadataHistory history = MetadataHistory.EMPTY;
     private Position position = Position.NONE;
     private Consumer<AdminChange> adminChangeListener = _ -> {};
+
+    public CommittedMetadata() {
+        this(_ -> false);
+    }
+
+    private CommittedMetadata(Predicate<Class<?>> isSkipped) {
+        this.isSkipped = isSkipped;
+    }
+
+    /**
+     * Returns an instance that serves only {@link #createSummary}. It decodes no other records, so that a summary takes
+     * neither a second copy of the metadata nor the time of an election.
+     */
+    public static CommittedMetadata createForSummary() {
+        return new CommittedMetadata(type -> MetadataRecord.class.isAssignableFrom(type)
+                && type != MetadataRecord.Formation.class
+                && type != MetadataRecord.Broker.class
+                && type != MetadataRecord.BrokerRemoval.class);
+    }
 
     /** {@code listener} gets each admin change. A snapshot counts as a change of unknown resources. */
     public void setAdminChangeListener(Consumer<AdminChange> listener) {
@@ -84,19 +111,45 @@ public final class CommittedMetadata {
     }
 
     /**
+     * Encodes an entry of this process and retains its records until the commit. This state then shares them with the
+     * writer's, whereas decoding would double the leader's heap.
+     */
+    byte[] proposeEntry(
+            int clusterVersion, long term, long entryVersion, List<MetadataRecord> records, @Nullable Origin origin) {
+        Entry entry = new Entry(clusterVersion, term, entryVersion, records, origin);
+        byte[] bytes = ENTRY_CODEC.encode(entry);
+        proposedEntries.add(new ProposedEntry(entry, bytes));
+        return bytes;
+    }
+
+    /** Returns the encoded size of the proposed entries that have not committed. */
+    long getProposedBytes() {
+        return proposedEntries.stream().mapToLong(proposed -> proposed.bytes().length).sum();
+    }
+
+    void clearProposedEntries() {
+        proposedEntries.clear();
+    }
+
+    private Entry resolveEntry(byte[] bytes) {
+        ProposedEntry proposed = proposedEntries.poll();
+        if (proposed != null && Arrays.equals(proposed.bytes(), bytes)) {
+            return proposed.entry();
+        }
+        clearProposedEntries();
+        return ENTRY_CODEC.decodePartially(requireKnownFormat(bytes), isSkipped);
+    }
+
+    /**
      * Returns false, and changes nothing, for an entry that was computed from another state. The term matters because
      * two leaders may each have computed an entry with the same version.
      */
     public boolean applyEntry(Position entryPosition, byte[] bytes) {
-        return applyEntry(entryPosition, bytes, state::applyRecord);
-    }
-
-    private boolean applyEntry(Position entryPosition, byte[] bytes, Consumer<MetadataRecord> recordConsumer) {
-        Entry entry = ENTRY_CODEC.decode(requireKnownFormat(bytes));
+        Entry entry = resolveEntry(bytes);
         if (entry.term() != entryPosition.term() || entry.version() != version + 1) {
             return false;
         }
-        entry.records().forEach(recordConsumer);
+        entry.records().forEach(state::applyRecord);
         version = entry.version();
         position = entryPosition;
         // No leader writes a second entry before the formation has committed.
@@ -109,18 +162,14 @@ public final class CommittedMetadata {
 
     /**
      * Describes the log that continues {@code prefix} with {@code entries} and ends at {@code endPosition}. The prefix
-     * has no state to which the records could apply, so the result has no broker IDs.
+     * has no broker records, so the result has no broker IDs.
      */
     public static LogSummary extendSummary(
             LogSummary prefix, SequencedMap<Position, byte[]> entries, Position endPosition) {
-        CommittedMetadata metadata = new CommittedMetadata();
+        CommittedMetadata metadata = createForSummary();
         metadata.version = prefix.version();
         metadata.history = prefix.history();
-        entries.forEach((entryPosition, bytes) -> metadata.applyEntry(entryPosition, bytes, record -> {
-            if (record instanceof MetadataRecord.Formation) {
-                metadata.state.applyRecord(record);
-            }
-        }));
+        entries.forEach(metadata::applyEntry);
         return new LogSummary(
                 prefix.version() == 0 ? metadata.state.getFormationId() : prefix.formationId(),
                 endPosition,
@@ -147,7 +196,8 @@ public final class CommittedMetadata {
     }
 
     public void loadSnapshot(Position snapshotPosition, byte[] bytes) {
-        Snapshot snapshot = SNAPSHOT_CODEC.decode(requireKnownFormat(bytes));
+        clearProposedEntries();
+        Snapshot snapshot = SNAPSHOT_CODEC.decodePartially(requireKnownFormat(bytes), isSkipped);
         state = MetadataState.create(snapshot.records());
         version = snapshot.version();
         provenCommittedVersion = version;

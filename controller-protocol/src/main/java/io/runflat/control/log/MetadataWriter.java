@@ -1,5 +1,7 @@
 package io.runflat.control.log;
 
+import io.runflat.common.PartitionId;
+import java.util.HashMap;
 import io.runflat.common.EventLoop;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
@@ -14,10 +16,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A record takes effect in {@link #getState} at once, so the next decision does not wait for a commit. That is safe
  * because entries of a term commit in order, and nothing that depends on this state leaves the process before it has
- * committed. An entry holds the records of one or more whole events.
+ * committed. An entry holds the records of one or more whole events, and only the last record of each partition. Its
+ * size is therefore bounded by that of the metadata, however many brokers fail while it is open.
  */
 public final class MetadataWriter {
     private static final int MAX_UNCOMMITTED_ENTRIES = 2;
+    private static final long MAX_UNCOMMITTED_BYTES = 4 << 20;
     private static final int LARGE_BATCH_RECORDS = 10_000;
 
     private final long term;
@@ -27,6 +31,7 @@ public final class MetadataWriter {
     private final EventLoop loop;
     private final MetadataState state;
     private List<MetadataRecord> batch = new ArrayList<>();
+    private Map<PartitionId, Integer> batchIndexesByPartition = new HashMap<>();
     private long appendedVersion;
     private MetadataHistory history;
     private long recordCount;
@@ -45,6 +50,7 @@ public final class MetadataWriter {
         this.loop = loop;
         this.state = MetadataState.create(committed.getState().createRecords());
         this.appendedVersion = committed.getVersion();
+        committed.clearProposedEntries();
     }
 
     /** The metadata including uncommitted records. Changed only by {@link #writeRecord}. */
@@ -55,7 +61,15 @@ public final class MetadataWriter {
     public void writeRecord(MetadataRecord record) {
         state.applyRecord(record);
         advanceVersion();
-        batch.add(record);
+        // The earlier index keeps the new partitions of a topic in ascending order.
+        Integer earlierIndex = record instanceof MetadataRecord.Partition partition
+                ? batchIndexesByPartition.putIfAbsent(partition.id(), batch.size())
+                : null;
+        if (earlierIndex == null) {
+            batch.add(record);
+        } else {
+            batch.set(earlierIndex, record);
+        }
         recordCount++;
     }
 
@@ -80,10 +94,14 @@ public final class MetadataWriter {
         }
     }
 
-    /** Appends the batch, unless it is small and can grow while earlier entries commit. Call between events. */
+    /**
+     * Appends the batch, unless it is small and can grow while earlier entries commit, or those have reached
+     * {@link #MAX_UNCOMMITTED_BYTES}. Call between events.
+     */
     public void flushBatch() {
         boolean hasCapacity = appendedVersion - committed.getVersion() < MAX_UNCOMMITTED_ENTRIES;
-        if (!closed && entryRequired && (hasCapacity || isBatchLarge())) {
+        if (!closed && entryRequired && (hasCapacity || isBatchLarge())
+ && committed.getProposedBytes() < MAX_UNCOMMITTED_BYTES) {
             appendBatch(/* acceptedLossVersion= */ 0);
         }
     }
@@ -109,8 +127,9 @@ public final class MetadataWriter {
                     adminChanges.isEmpty() ? null : adminChanges);
             history = history.addEntry(term, new VersionStamp(appendedVersion, branchId));
         }
-        byte[] entry = CommittedMetadata.encodeEntry(state.getClusterVersion(), term, appendedVersion, batch, origin);
+        byte[] entry = committed.proposeEntry(state.getClusterVersion(), term, appendedVersion, batch, origin);
         batch = new ArrayList<>();
+        batchIndexesByPartition = new HashMap<>();
         entryRequired = false;
         adminChanges = new ArrayList<>();
         log.append(term, entry);
@@ -132,6 +151,7 @@ public final class MetadataWriter {
         return history.acceptedLossVersion() > 0;
     }
 
+    /** If this still holds after {@link #flushBatch}, optional work must wait for a commit. */
     public boolean isBatchLarge() {
         return batch.size() >= LARGE_BATCH_RECORDS;
     }

@@ -196,7 +196,7 @@ public final class BrokerControl {
         });
         impairments.advanceTime(elapsedMs);
         witnessAgeMs += elapsedMs;
-        if (witnessAgeMs >= witnessIntervalMs) {
+        if (witnessAgeMs >= witnessIntervalMs && !writer.isBatchLarge()) {
             witnessAgeMs = 0;
             persistWitnesses();
         }

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries an entry above {@link RatisSettings#MAX_ENTRY_BYTES} as consecutive Raft entries. It is delivered at the
+ * Carries an entry above {@link #FRAGMENT_BYTES} as consecutive Raft entries. It is delivered at the
  * position of its last fragment, or never if the leadership ends first. An instance joins the fragments of one log, on
  * one thread.
  */
@@ -18,12 +18,13 @@ final class EntryFragments {
     /** The marker, the size of the whole entry, and the fragment's index in it. */
     private static final int HEADER_BYTES = MARKER.length + 2 * Integer.BYTES;
 
-    private static final int FRAGMENT_BYTES = 4 << 20;
+    /** Bounds the copies that each replication request makes of its entries. */
+    static final int FRAGMENT_BYTES = 4 << 20;
 
     private @Nullable ByteBuffer partialEntry;
 
     static Iterable<byte[]> splitEntry(byte[] entry) {
-        if (entry.length <= RatisSettings.MAX_ENTRY_BYTES && !isFragment(entry)) {
+        if (entry.length <= FRAGMENT_BYTES && !isFragment(entry)) {
             return List.of(entry);
         }
         return () -> IntStream.range(0, Math.ceilDiv(entry.length, FRAGMENT_BYTES))

@@ -4,11 +4,9 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
-import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
@@ -28,7 +26,6 @@ final class EntryWriter {
     private final RaftServer server;
     private final FailureReporter failures;
     private final ExecutorService executor;
-    private final AtomicBoolean snapshotPending = new AtomicBoolean();
     private long nextCallId;
     private long bytesSinceWait;
 
@@ -51,13 +48,6 @@ final class EntryWriter {
                 writeEntry(term, raftEntry);
             }
         });
-    }
-
-    /** Does nothing while an earlier request is pending. */
-    void requestSnapshot() {
-        if (snapshotPending.compareAndSet(false, true)) {
-            submitTask(this::triggerSnapshot);
-        }
     }
 
     synchronized void close() {
@@ -105,18 +95,6 @@ final class EntryWriter {
                     null,
                     REQUEST_TIMEOUT_MS));
         }
-    }
-
-    private void triggerSnapshot() throws IOException {
-        long minimumEntryCount = 1;
-        SnapshotManagementRequest request = SnapshotManagementRequest.newCreate(
-                RatisIds.toClientId(0),
-                server.getId(),
-                RatisIds.GROUP_ID,
-                nextCallId++,
-                REQUEST_TIMEOUT_MS,
-                minimumEntryCount);
-        var _ = server.snapshotManagementAsync(request).whenComplete((_, _) -> snapshotPending.set(false));
     }
 
     private synchronized void submitTask(CheckedRunnable<IOException> task) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Delivers events to the listener on the controller's loop, in call order and only until the member stops. */
 final class ListenerDispatcher {
+    private static final int MAX_QUEUED_BYTES = 4 << 20;
     private static final int MAX_QUEUED_COMMITS = 64;
     private static final long STOP_CHECK_INTERVAL_MS = 50;
 
@@ -20,7 +21,7 @@ final class ListenerDispatcher {
     private final EventLoop loop;
     private final DeduplicatingListener listener;
     private final FailureReporter failures;
-    private final Semaphore commitPermits = new Semaphore(MAX_QUEUED_COMMITS);
+    private final Semaphore queueBytePermits = new Semaphore(MAX_QUEUED_BYTES);
     private long publishedTerm;
     private int publishedLeaderId = MetadataLog.NO_LEADER;
 
@@ -31,18 +32,12 @@ final class ListenerDispatcher {
         this.failures = failures;
     }
 
-    /** Blocks while the controller's loop is {@link #MAX_QUEUED_COMMITS} entries behind. */
     void deliverCommit(Position position, byte[] entry) throws InterruptedIOException {
-        if (acquirePermit(commitPermits)) {
-            submitEvent(() -> {
-                commitPermits.release();
-                listener.onCommit(position, entry);
-            });
-        }
+        submitItem(entry.length, () -> listener.onCommit(position, entry));
     }
 
-    void deliverSnapshot(SnapshotStore.Snapshot snapshot) {
-        submitEvent(() -> listener.onSnapshot(snapshot.position(), snapshot.state()));
+    void deliverSnapshot(SnapshotStore.Snapshot snapshot) throws InterruptedIOException {
+        submitItem(snapshot.state().length, () -> listener.onSnapshot(snapshot.position(), snapshot.state()));
     }
 
     /**
@@ -58,7 +53,7 @@ final class ListenerDispatcher {
             }
             completion.release();
         });
-        return acquirePermit(completion) ? state.get() : null;
+        return acquirePermits(completion, 1) ? state.get() : null;
     }
 
     /** Ratis calls a leader ready once it has applied an entry of its own term, and so all earlier entries. */
@@ -82,6 +77,17 @@ final class ListenerDispatcher {
                 : RatisIds.toNodeId(leader);
     }
 
+    /** Blocks while the queue of the controller's loop is full. An item above its capacity is queued alone. */
+    private void submitItem(int itemBytes, Runnable event) throws InterruptedIOException {
+        int permitCount = Math.clamp(itemBytes, MAX_QUEUED_BYTES / MAX_QUEUED_COMMITS, MAX_QUEUED_BYTES);
+        if (acquirePermits(queueBytePermits, permitCount)) {
+            submitEvent(() -> {
+                queueBytePermits.release(permitCount);
+                event.run();
+            });
+        }
+    }
+
     private void submitEvent(Runnable event) {
         loop.execute(() -> {
             if (!failures.isStopping()) {
@@ -90,10 +96,10 @@ final class ListenerDispatcher {
         });
     }
 
-    private boolean acquirePermit(Semaphore semaphore) throws InterruptedIOException {
+    private boolean acquirePermits(Semaphore semaphore, int permitCount) throws InterruptedIOException {
         try {
             while (!failures.isStopping()) {
-                if (semaphore.tryAcquire(STOP_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
+                if (semaphore.tryAcquire(permitCount, STOP_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
                     return true;
                 }
             }

@@ -24,8 +24,11 @@ final class MemberHistory {
     private @Nullable LogSummary summary;
     private volatile LogSummary appliedSummary = new CommittedMetadata().createSummary(Position.NONE, 0, 0);
 
+    /** Lets one thread at a time copy the unapplied entries. Guards {@link #lastExtension}. */
+    private final Object extensionLock = new Object();
+
     /** Spares each heartbeat the decoding of the same entries. */
-    private volatile @Nullable Extension lastExtension;
+    private @Nullable Extension lastExtension;
 
     /**
      * Replays a recovered log, including its uncommitted tail. Returns null if this release cannot read it; the
@@ -33,7 +36,7 @@ final class MemberHistory {
      */
     static @Nullable LogSummary summarizeLog(SnapshotStore snapshots, List<Path> segmentFiles, Position lastPosition)
             throws IOException {
-        CommittedMetadata metadata = new CommittedMetadata();
+        CommittedMetadata metadata = CommittedMetadata.createForSummary();
         EntryFragments fragments = new EntryFragments();
         SnapshotStore.Snapshot snapshot = snapshots.readSnapshot();
         try {
@@ -82,7 +85,10 @@ final class MemberHistory {
             return latest;
         }
         // A leader may have truncated the recovered tail, so only the applied prefix is known to be in the log.
-        LogSummary extended = extendAppliedSummary(log, endPosition);
+        LogSummary extended;
+        synchronized (extensionLock) {
+            extended = extendAppliedSummary(log, endPosition);
+        }
         // Until a snapshot is loaded, or during a truncation, entries are missing. That can only reject a peer.
         return extended == null || extended.version() < latest.committedVersion()
                 ? latest.withPosition(endPosition)

@@ -17,7 +17,6 @@ import org.apache.ratis.protocol.exceptions.StateMachineException;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
@@ -35,7 +34,6 @@ final class MetadataStateMachine extends BaseStateMachine {
     private final FailureReporter failures;
     private Position deliveredPosition = Position.NONE;
     private long bytesSinceSnapshot;
-    private volatile boolean snapshotDue;
     private volatile boolean paused;
 
     MetadataStateMachine(MemberDirectory directory, ListenerDispatcher dispatcher, FailureReporter failures) {
@@ -43,10 +41,6 @@ final class MetadataStateMachine extends BaseStateMachine {
         this.snapshots = directory.getSnapshots();
         this.dispatcher = dispatcher;
         this.failures = failures;
-    }
-
-    boolean isSnapshotDue() {
-        return snapshotDue;
     }
 
     @Override
@@ -83,8 +77,10 @@ final class MetadataStateMachine extends BaseStateMachine {
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         bytesSinceSnapshot += payload.length;
-        snapshotDue = bytesSinceSnapshot >= SNAPSHOT_INTERVAL_BYTES
-                || entry.getIndex() - snapshots.getCoveredPosition().index() >= SNAPSHOT_INTERVAL_ENTRIES;
+        if (bytesSinceSnapshot >= SNAPSHOT_INTERVAL_BYTES
+                || entry.getIndex() - snapshots.getCoveredPosition().index() >= SNAPSHOT_INTERVAL_ENTRIES) {
+            replaceLogWithSnapshot();
+        }
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
 
@@ -93,19 +89,6 @@ final class MetadataStateMachine extends BaseStateMachine {
     public void notifyTermIndexUpdated(long term, long index) {
         checkNextIndex(index);
         super.notifyTermIndexUpdated(term, index);
-    }
-
-    @Override
-    public long takeSnapshot() throws IOException {
-        TermIndex covered = getLastAppliedTermIndex();
-        byte[] state = dispatcher.captureState(deliveredPosition);
-        if (state == null) {
-            return RaftLog.INVALID_LOG_INDEX;
-        }
-        failures.runDiskOperation(() -> snapshots.writeSnapshot(covered, new Snapshot(deliveredPosition, state)));
-        bytesSinceSnapshot = 0;
-        snapshotDue = false;
-        return covered.getIndex();
     }
 
     /** Ratis pauses the state machine before it installs a snapshot, and then calls {@link #reinitialize}. */
@@ -177,14 +160,35 @@ final class MetadataStateMachine extends BaseStateMachine {
             setLastAppliedTermIndex(TermIndex.valueOf(covered.term(), covered.index()));
             deliveredPosition = snapshot.position();
             bytesSinceSnapshot = 0;
-            snapshotDue = false;
             dispatcher.deliverSnapshot(snapshot);
         }
     }
 
-    private DivisionInfo getDivisionInfo() {
+    /**
+     * Ratis keeps its whole log on the heap. It would serve a snapshot request only after all committed entries, and
+     * possibly between two fragments, so that nothing would bound that log under load.
+     */
+    private void replaceLogWithSnapshot() {
+        TermIndex covered = getLastAppliedTermIndex();
         try {
-            return getServer().join().getDivision(getGroupId()).getInfo();
+            byte[] state = dispatcher.captureState(deliveredPosition);
+            if (state != null) {
+                snapshots.writeSnapshot(covered, new Snapshot(deliveredPosition, state));
+                bytesSinceSnapshot = 0;
+                var _ = getDivision().getRaftLog().purge(covered.getIndex());
+            }
+        } catch (IOException e) {
+            failures.reportFailure(e);
+        }
+    }
+
+    private DivisionInfo getDivisionInfo() {
+        return getDivision().getInfo();
+    }
+
+    private RaftServer.Division getDivision() {
+        try {
+            return getServer().join().getDivision(getGroupId());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

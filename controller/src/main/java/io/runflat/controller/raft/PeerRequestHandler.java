@@ -1,5 +1,6 @@
 package io.runflat.controller.raft;
 
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import io.runflat.controller.raft.PeerProtocol.Method;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,11 @@ import org.apache.ratis.util.function.CheckedSupplier;
 
 /** Passes requests to a running Ratis server, and ensures that each reply claims only durable state. */
 final class PeerRequestHandler {
+    static final int MAX_UNAPPLIED_BYTES = 8 << 20;
+
+    /** Covers the objects that Ratis keeps for each entry. */
+    private static final int ENTRY_OVERHEAD_BYTES = 512;
+
     private final RaftServer server;
     private final RaftServer.Division division;
     private final MemberDirectory directory;
@@ -52,7 +58,7 @@ final class PeerRequestHandler {
                 startElection(StartLeaderElectionRequestProto.parseFrom(payload))
                         .toByteArray();
             case APPEND_ENTRIES ->
-                appendEntries(AppendEntriesRequestProto.parseFrom(payload)).toByteArray();
+                appendOrDeferEntries(AppendEntriesRequestProto.parseFrom(payload)).toByteArray();
             case INSTALL_SNAPSHOT ->
                 installSnapshot(InstallSnapshotRequestProto.parseFrom(payload)).toByteArray();
             case GET_STATUS -> throw new IllegalArgumentException("Ratis does not answer " + method);
@@ -74,6 +80,44 @@ final class PeerRequestHandler {
         // A candidate ignores voters that report an empty log, so one survivor could never rebuild two wiped members.
         // The gate subsumes that check.
         return reply.toBuilder().clearLastEntry().build();
+    }
+
+    /**
+     * Ratis keeps every entry on the heap until it is applied. While the controller's loop is behind, the request counts
+     * only as a heartbeat, and the reply makes the leader send the entries again.
+     */
+    private AppendEntriesReplyProto appendOrDeferEntries(AppendEntriesRequestProto request) throws IOException {
+        if (request.getEntriesCount() == 0 || !hasFullBacklog()) {
+            return appendEntries(request);
+        }
+        long firstIndex = request.getEntries(0).getIndex();
+        AppendEntriesReplyProto reply = appendEntries(request.toBuilder()
+                .clearEntries()
+                .setLeaderCommit(Math.min(request.getLeaderCommit(), firstIndex - 1))
+                .build());
+        return reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS
+                ? reply
+                : reply.toBuilder()
+                        .setResult(AppendEntriesReplyProto.AppendResult.INCONSISTENCY)
+                        .setNextIndex(firstIndex)
+                        .build();
+    }
+
+    /** Counts only committed entries, because the others may need a further entry to commit. */
+    private boolean hasFullBacklog() throws IOException {
+        RaftLog log = division.getRaftLog();
+        long appliedIndex = division.getInfo().getLastAppliedIndex();
+        long backlogBytes = 0;
+        for (long index = log.getLastCommittedIndex();
+                index > appliedIndex && backlogBytes < MAX_UNAPPLIED_BYTES;
+                index--) {
+            LogEntryProto entry = log.get(index);
+            if (entry == null) {
+                break;
+            }
+            backlogBytes += entry.getSerializedSize() + ENTRY_OVERHEAD_BYTES;
+        }
+        return backlogBytes >= MAX_UNAPPLIED_BYTES;
     }
 
     /**

@@ -205,9 +205,6 @@ final class QuorumMember {
                 if (!caughtUp) {
                     checkCatchUp(recovered, nowMs);
                 }
-                if (stateMachine.isSnapshotDue()) {
-                    entryWriter.requestSnapshot();
-                }
                 if (ratisThreads.hasElectionFailed(division)) {
                     failures.reportTermFileFailure(
                             new IOException("An election has failed; see the preceding log messages"));

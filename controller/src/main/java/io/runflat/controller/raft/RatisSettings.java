@@ -14,6 +14,7 @@ import org.apache.ratis.util.TimeDuration;
 
 /** The Ratis configuration. journal/consensus-library.md has the measurements behind it. */
 final class RatisSettings {
+    /** Releases up to 0.3.0 wrote entries of this size without {@link EntryFragments}. */
     static final int MAX_ENTRY_BYTES = 32 << 20;
 
     private static final int MAX_PENDING_ENTRY_COUNT = 16_384;

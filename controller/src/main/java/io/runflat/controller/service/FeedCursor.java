@@ -29,6 +29,12 @@ final class FeedCursor {
         unacknowledgedCount--;
     }
 
+    /** Returns the item of which the subscriber has only some fragments. */
+    @Nullable
+    LogItem findItemInTransfer() {
+        return items.isEmpty() ? null : items.getFirst();
+    }
+
     /** Returns null while the subscriber is up to date or must first acknowledge a fragment. */
     @Nullable
     ControllerMessage readNextMessage() {

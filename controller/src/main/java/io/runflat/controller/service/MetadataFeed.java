@@ -52,6 +52,11 @@ public final class MetadataFeed {
         snapshot = null;
     }
 
+    @SuppressWarnings("ReferenceEquality") // The question is whether this instance occupies additional memory.
+    boolean retainsItem(LogItem item) {
+        return item == snapshot || item == entriesByVersion.get(item.version());
+    }
+
     /** Returns the next items for {@code subscription}: none if it is up to date, ahead, or of another formation. */
     List<LogItem> readItems(ClientMessage.Subscription subscription) {
         long version = subscription.version();

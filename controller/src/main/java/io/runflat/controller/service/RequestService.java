@@ -1,5 +1,12 @@
 package io.runflat.controller.service;
 
+import io.runflat.control.protocol.ControllerMessage.LogItem;
+import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.SortedMap;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
 import io.runflat.control.protocol.ClientMessage;
@@ -16,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class RequestService {
     /** Bounds the messages per subscriber when entries commit in quick succession. An isolated entry is not delayed. */
     private static final long MIN_FLUSH_INTERVAL_MS = 10;
+
+    /** For the items that the feed has evicted and that subscribers still receive. The newest is always completed. */
+    private static final long MAX_EVICTED_BYTES = 32 << 20;
 
     private final InboundConnections<Client> clients = new InboundConnections<>();
     private final EventLoop loop;
@@ -50,7 +60,28 @@ public final class RequestService {
     private void flushFeed() {
         flushScheduled = false;
         clients.getListeners().forEach(Client::sendUpdates);
+        abortOldestTransfers();
         nextFlushMs = loop.getClock().getMonotonicMs() + MIN_FLUSH_INTERVAL_MS;
+    }
+
+    /** Each slow subscriber could otherwise retain another snapshot. It reconnects and gets the current one. */
+    private void abortOldestTransfers() {
+        SortedMap<LogItem, List<Client>> clientsByItem = new TreeMap<>(
+                Comparator.comparingLong(LogItem::version).thenComparing(LogItem::snapshot).reversed());
+        for (Client client : clients.getListeners()) {
+            LogItem item = client.subscription == null ? null : client.subscription.findItemInTransfer();
+            if (item != null && !feed.retainsItem(item)) {
+                clientsByItem.computeIfAbsent(item, _ -> new ArrayList<>()).add(client);
+            }
+        }
+        long evictedBytes = 0;
+        for (Map.Entry<LogItem, List<Client>> transfer : clientsByItem.entrySet()) {
+            boolean isNewest = evictedBytes == 0;
+            evictedBytes += transfer.getKey().bytes().length;
+            if (!isNewest && evictedBytes > MAX_EVICTED_BYTES) {
+                transfer.getValue().forEach(Client::closeConnection);
+            }
+        }
     }
 
     private final class Client implements ConnectionListener {
@@ -88,6 +119,11 @@ public final class RequestService {
         @Override
         public void onClosed(CloseCause cause) {
             subscription = null;
+        }
+
+        void closeConnection() {
+            subscription = null;
+            connection.close();
         }
 
         void sendUpdates() {

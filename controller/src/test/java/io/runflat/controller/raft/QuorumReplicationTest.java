@@ -1,5 +1,6 @@
 package io.runflat.controller.raft;
 
+import java.util.concurrent.CompletableFuture;
 import static io.runflat.controller.raft.TestQuorum.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -200,6 +201,43 @@ class QuorumReplicationTest {
         }
     }
 
+    /** Ratis keeps the log on the heap, so the size of the segments is that of its cache. */
+    @Test
+    void followerWithABlockedLoopStopsAcceptingEntriesAndCatchesUpLater() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 3)) {
+            quorum.startAllMembers();
+            quorum.waitUntilIntact();
+            int followerId = quorum.getOtherIds(quorum.commitEntries(1).getNodeId()).getFirst();
+            quorum.assertConvergence();
+            CompletableFuture<Void> release = new CompletableFuture<>();
+            quorum.getMember(followerId).blockLoop(release);
+            try {
+                for (int count = 0; count < 60; count++) {
+                    quorum.commitEntry(1 << 20);
+                }
+                assertThat(sumSegmentBytes(quorum, followerId)).isLessThan(20 << 20);
+            } finally {
+                release.complete(null);
+            }
+            quorum.assertConvergence();
+        }
+    }
+
+    @Test
+    void logIsPurgedBetweenEntriesThatCommittedTogether() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 1)) {
+            quorum.startAllMembers();
+            TestMember leader = quorum.waitForLeader();
+            for (int count = 0; count < 12; count++) {
+                leader.appendEntry(leader.getLeadership().term(), "large-" + count, 9 << 20);
+            }
+            waitUntil("the last entry", () -> leader.getEntries().contains("large-11"));
+
+            assertThat(leader.getSnapshotEntryCounts()).startsWith(2, 4, 6, 8, 10);
+            waitUntil("the purge", () -> sumSegmentBytes(quorum, 1) < 5 << 20);
+        }
+    }
+
     @Test
     void leaderWithFullDiskResignsAndRejoinsWithoutRepeatingEntries() throws Exception {
         try (TestQuorum quorum = new TestQuorum(directory, 3)) {
@@ -236,5 +274,11 @@ class QuorumReplicationTest {
             quorum.startAllMembers();
             quorum.assertConvergence();
         }
+    }
+
+    private static long sumSegmentBytes(TestQuorum quorum, int nodeId) {
+        return quorum.findFiles(nodeId, "log_.*").stream()
+                .mapToLong(file -> file.toFile().length())
+                .sum();
     }
 }

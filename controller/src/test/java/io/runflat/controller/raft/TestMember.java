@@ -41,6 +41,7 @@ final class TestMember implements MetadataLog.Listener {
     private final RatisMetadataLog log;
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     private final List<Leadership> leaderships = new CopyOnWriteArrayList<>(List.of(new Leadership(0, -1)));
+    private final List<Integer> snapshotEntryCounts = new CopyOnWriteArrayList<>();
     private volatile List<String> entries = new CopyOnWriteArrayList<>();
     private volatile Position position = Position.NONE;
     private volatile boolean snapshotLoaded;
@@ -83,6 +84,11 @@ final class TestMember implements MetadataLog.Listener {
 
     long getQuorumAgeNanos(long term) {
         return log.getQuorumAgeNanos(term);
+    }
+
+    /** Returns the number of entries in each snapshot that this member has created. */
+    List<Integer> getSnapshotEntryCounts() {
+        return snapshotEntryCounts;
     }
 
     boolean isSnapshotLoaded() {
@@ -166,6 +172,7 @@ final class TestMember implements MetadataLog.Listener {
 
     @Override
     public byte[] createSnapshot() {
+        snapshotEntryCounts.add(entries.size());
         return Arrays.copyOf(String.join("\n", entries).getBytes(StandardCharsets.US_ASCII), SNAPSHOT_SIZE);
     }
 
