@@ -1,8 +1,8 @@
 package io.runflat.controller;
 
-import io.runflat.control.log.MetadataWriter;
 import io.runflat.common.EventLoop;
 import io.runflat.common.TokenBucket;
+import io.runflat.control.log.MetadataWriter;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.controller.service.ControllerResponder;
 import java.util.ArrayDeque;

@@ -1,12 +1,11 @@
 package io.runflat.controller;
 
-import io.runflat.control.log.MetadataLog.Position;
-import io.runflat.control.log.CommittedMetadata;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
+import io.runflat.control.log.CommittedMetadata;
+import io.runflat.control.log.MetadataLog.Position;
 import io.runflat.control.protocol.AlterReassignmentsRequest;
 import io.runflat.control.protocol.AlterTopicConfigsRequest;
 import io.runflat.control.protocol.AlterTopicConfigsRequest.Change;
@@ -22,6 +21,7 @@ import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicSetting;
 import io.runflat.testkit.SimulatedProcess;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -158,7 +158,9 @@ class ClusterCapacityTest {
     }
 
     private CreateTopicsRequest.Result createTopic(String name, int partitionCount, int replicationFactor) {
-        return cluster.send(createRequest(name, partitionCount, replicationFactor)).results().getFirst();
+        return cluster.send(createRequest(name, partitionCount, replicationFactor))
+                .results()
+                .getFirst();
     }
 
     private static CreateTopicsRequest createRequest(String name, int partitionCount, int replicationFactor) {

@@ -10,6 +10,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the scale benchmarks at a small size, for their checks and not for their times. */
 @Timeout(300)
@@ -47,7 +49,24 @@ class ScaleBenchIT {
                 "--rounds=1",
                 "--jvm-option=-XX:TieredStopAtLevel=1");
 
-        assertThat(output).contains("SIGKILL", "SIGSTOP", "Move the 10 leaderships");
+        assertThat(output).contains("SIGKILL", "SIGSTOP", "Move the 10 leaderships", "Restart all nodes");
+    }
+
+    /** 512 MiB is the heap of a controller with the documented 2 GiB. Each case is close to a limit of the metadata. */
+    @ParameterizedTest
+    @CsvSource({"200000, 3", "120000, 12"})
+    void controllersSurviveAFullRestartAtTheirCapacity(int partitionCount, int replicationFactor) throws IOException {
+        String output = runBench(
+                "controller",
+                "--dir=" + directory,
+                "--brokers=12",
+                "--partitions=" + partitionCount,
+                "--replication-factor=" + replicationFactor,
+                "--topics=5000",
+                "--rounds=0",
+                "--jvm-option=-Xmx512m");
+
+        assertThat(output).contains("Restart all nodes");
     }
 
     private String runBench(String... arguments) throws IOException {

@@ -23,8 +23,8 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "controller",
         sortOptions = false,
-        description = "Time topic creation, ISR changes, failover and broker crashes on three temporary controller"
-                + " processes with simulated brokers.")
+        description = "Time topic creation, ISR changes, failover, broker crashes and a full restart on three temporary"
+                + " controller processes with simulated brokers.")
 public final class ControllerBenchCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec;
@@ -37,6 +37,12 @@ public final class ControllerBenchCommand implements Callable<Integer> {
 
     @Option(names = "--partitions", paramLabel = "N", description = "In all topics (default: ${DEFAULT-VALUE}).")
     int partitionCount = 6_000;
+
+    @Option(
+            names = "--replication-factor",
+            paramLabel = "N",
+            description = "Of each topic (default: ${DEFAULT-VALUE}).")
+    int replicationFactor = 3;
 
     @Option(names = "--topics", paramLabel = "N", description = "Topic count (default: ${DEFAULT-VALUE}).")
     int topicCount = 20;
@@ -54,7 +60,10 @@ public final class ControllerBenchCommand implements Callable<Integer> {
             description = "The period of ISR changes in each round (default: 5s).")
     Duration duration = Duration.ofSeconds(5);
 
-    @Option(names = "--rounds", paramLabel = "N", description = "Repetitions (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--rounds",
+            paramLabel = "N",
+            description = "Repetitions of the ISR changes, failovers and broker crashes (default: ${DEFAULT-VALUE}).")
     int roundCount = 3;
 
     @Option(
@@ -87,8 +96,9 @@ public final class ControllerBenchCommand implements Callable<Integer> {
     }
 
     private void validateOptions() {
-        Units.checkRange("--rounds", roundCount, 1, 100);
-        Units.checkRange("--brokers", brokerCount, (long) ControllerRun.REPLICA_COUNT * roundCount, 1_000);
+        Units.checkRange("--rounds", roundCount, 0, 100);
+        Units.checkRange("--brokers", brokerCount, (long) EmulatedBroker.RACK_COUNT * Math.max(1, roundCount), 1_000);
+        Units.checkRange("--replication-factor", replicationFactor, 3, brokerCount);
         Units.checkRange("--topics", topicCount, 1, 10_000);
         Units.checkRange("--partitions", partitionCount, topicCount, 200_000);
         Units.checkRange("--changes-per-request", batchSize, 1, 10_000);
@@ -102,10 +112,10 @@ public final class ControllerBenchCommand implements Callable<Integer> {
         try (LocalCluster cluster = LocalCluster.openCluster(options)) {
             cluster.startNodes(cluster.getControllerIds());
             try (SimulatedFleet fleet = new SimulatedFleet(cluster, brokerCount)) {
-                fleet.registerBrokers();
+                fleet.startBrokers();
                 ControllerRun run =
                         new ControllerRun(cluster, fleet, spec.commandLine().getOut());
-                run.measureCreation(topicCount, partitionCount);
+                run.measureCreation(topicCount, partitionCount, replicationFactor);
                 for (int round = 0; round < roundCount; round++) {
                     run.measureChanges(duration, batchSize);
                     run.measureFailovers();
@@ -114,6 +124,7 @@ public final class ControllerBenchCommand implements Callable<Integer> {
                 for (int round = 1; round <= roundCount; round++) {
                     run.measureBrokerCrash(round * EmulatedBroker.RACK_COUNT);
                 }
+                run.measureFullRestart();
             }
         }
     }

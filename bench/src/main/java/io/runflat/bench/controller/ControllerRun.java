@@ -5,7 +5,9 @@ import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.local.CommandException;
 import io.runflat.local.Tasks;
 import io.runflat.local.Units;
+import io.runflat.local.Waits;
 import io.runflat.local.cluster.LocalCluster;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicDefaults;
@@ -21,8 +23,9 @@ import org.HdrHistogram.Recorder;
 
 /** The phases of {@code bench controller}. Each prints its result, and ends when every broker has the metadata. */
 final class ControllerRun {
-    static final int REPLICA_COUNT = 3;
     private static final Duration CREATION_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration RECOVERY_POLL_INTERVAL = Duration.ofMillis(100);
 
     private final LocalCluster cluster;
     private final SimulatedFleet fleet;
@@ -34,10 +37,14 @@ final class ControllerRun {
         this.out = out;
     }
 
-    void measureCreation(int topicCount, int partitionCount) {
+    void measureCreation(int topicCount, int partitionCount, int replicationFactor) {
         List<CreateTopicsRequest.Topic> topics = IntStream.range(0, topicCount)
                 .mapToObj(index -> new CreateTopicsRequest.Topic(
-                        "topic-" + index, (partitionCount + index) / topicCount, REPLICA_COUNT, List.of(), Map.of()))
+                        "topic-" + index,
+                        (partitionCount + index) / topicCount,
+                        replicationFactor,
+                        List.of(),
+                        Map.of()))
                 .toList();
         long startNs = System.nanoTime();
         CreateTopicsRequest.Response response = Tasks.waitForResult(
@@ -95,6 +102,32 @@ final class ControllerRun {
         if (sumPartitions(fleet.getImage(), partition -> partition.leader() == PartitionInfo.NO_BROKER ? 1 : 0) > 0) {
             throw new CommandException("A partition has no leader after the crash of broker " + brokerId);
         }
+    }
+
+    /**
+     * Stops every node. All sessions expire together, and the brokers return only then, so each partition needs a
+     * recovery election.
+     */
+    void measureFullRestart() {
+        cluster.killNodes(cluster.getControllerIds());
+        fleet.stopHeartbeats();
+        long startNs = System.nanoTime();
+        cluster.startNodes(cluster.getControllerIds());
+        fleet.waitForImage(
+                "all brokers fenced", image -> image.brokers().values().stream().allMatch(BrokerInfo::fenced));
+        fleet.startBrokers();
+        if (!Waits.waitUntil(RECOVERY_TIMEOUT, RECOVERY_POLL_INTERVAL, this::advanceRecovery)) {
+            throw new CommandException("Waited " + RECOVERY_TIMEOUT.toSeconds() + " s for full ISRs");
+        }
+        cluster.getControllerIds().forEach(fleet::waitForCatchUp);
+        printDuration("Restart all nodes, until every ISR is full", startNs);
+    }
+
+    /** Returns whether every ISR was already full. */
+    private boolean advanceRecovery() {
+        ClusterImage image = fleet.getImage();
+        fleet.runOnAllBrokers("The recovery", broker -> new PartitionRecovery(broker, image).sendRequests());
+        return sumPartitions(image, partition -> PartitionRecovery.hasFullIsr(partition) ? 0 : 1) == 0;
     }
 
     /** The time lasts until every broker has had a new request committed. */

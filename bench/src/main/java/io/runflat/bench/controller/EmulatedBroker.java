@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * What a controller sees of a broker: its connections, registration, heartbeats, probe answers and subscription. It
@@ -37,9 +38,11 @@ import java.util.concurrent.CompletableFuture;
  */
 final class EmulatedBroker {
     private static final long REQUEST_TIMEOUT_MS = 60_000;
+    private static final long HEAP_BYTES = 4L << 30;
     static final int RACK_COUNT = 3;
 
     private final int brokerId;
+    private final long incarnationId = ThreadLocalRandom.current().nextLong();
     private final NettyEventLoop loop;
     private final SocketListener listener;
     private final ControllerClient client;
@@ -79,18 +82,21 @@ final class EmulatedBroker {
         return version;
     }
 
-    CompletableFuture<Void> registerBroker() {
+    /** {@code previousEpoch} is that of the registration to replace. */
+    CompletableFuture<Void> registerBroker(long previousEpoch) {
         client.start();
         Endpoint endpoint = new Endpoint(Node.HOST, listener.getPort());
         RegisterBrokerRequest request = new RegisterBrokerRequest(
                 brokerId,
-                /* incarnationId= */ brokerId,
-                RegisterBrokerRequest.NO_EPOCH,
+                incarnationId,
+                previousEpoch,
                 "rack-" + brokerId % RACK_COUNT,
                 Map.of("INTERNAL", endpoint),
                 endpoint,
                 /* shardCount= */ 1,
-                directories);
+                directories,
+                HEAP_BYTES,
+                /* topicDefaults= */ null);
         return sendRequest(request).thenAccept(response -> {
             if (response.error() != ControllerError.NONE) {
                 throw new CommandException(
@@ -117,6 +123,11 @@ final class EmulatedBroker {
                         throw new CommandException(
                                 "A request of broker " + brokerId + " failed with " + response.error());
                 });
+    }
+
+    /** The listener stays open, so that no probe shows the end of the process, as after a loss of power. */
+    void stopHeartbeats() {
+        client.close();
     }
 
     /** Closes the sockets, as the end of a process does. */
@@ -170,7 +181,7 @@ final class EmulatedBroker {
 
         @Override
         public void onMessage(ByteBuf message) {
-            connection.send(connection.allocateMessage(Long.BYTES).writeLong(brokerId));
+            connection.send(connection.allocateMessage(Long.BYTES).writeLong(incarnationId));
         }
 
         @Override

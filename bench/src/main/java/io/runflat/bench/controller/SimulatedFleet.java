@@ -3,6 +3,7 @@ package io.runflat.bench.controller;
 import io.netty.buffer.ByteBufAllocator;
 import io.runflat.common.Endpoint;
 import io.runflat.control.protocol.ControllerStatus;
+import io.runflat.control.protocol.RegisterBrokerRequest;
 import io.runflat.lifecycle.ClusterObserver;
 import io.runflat.local.CommandException;
 import io.runflat.local.Tasks;
@@ -33,20 +34,22 @@ final class SimulatedFleet implements AutoCloseable {
     private final List<NettyEventLoop> brokerLoops =
             List.of(NettyEventLoop.start("brokers-0"), NettyEventLoop.start("brokers-1"));
     private final List<EmulatedBroker> brokers = new ArrayList<>();
+    private final List<EmulatedBroker> stoppedBrokers = new ArrayList<>();
+    private final SortedMap<Integer, Endpoint> controllers = new TreeMap<>();
+    private final String clusterId;
+    private final int brokerCount;
     private final ClusterObserver observer;
 
     SimulatedFleet(LocalCluster cluster, int brokerCount) {
-        String clusterId =
+        this.brokerCount = brokerCount;
+        clusterId =
                 ClusterLayout.loadLayout(cluster.getDirectory()).orElseThrow().clusterId();
-        SortedMap<Integer, Endpoint> controllers = new TreeMap<>();
         cluster.getControllerIds()
                 .forEach(id -> controllers.put(
                         id, new Endpoint(Node.HOST, cluster.getNode(id).port())));
         observer =
                 new ClusterObserver(controllers, observerLoop, new NettyTransport(clusterId, ByteBufAllocator.DEFAULT));
-        for (int id = 1; id <= brokerCount; id++) {
-            brokers.add(new EmulatedBroker(id, clusterId, controllers, brokerLoops.get(id % brokerLoops.size())));
-        }
+        observer.getClient().start();
     }
 
     ClusterImage getImage() {
@@ -61,9 +64,17 @@ final class SimulatedFleet implements AutoCloseable {
         return brokers.getFirst();
     }
 
-    void registerBrokers() {
-        observer.getClient().start();
-        runOnAllBrokers("Registering the brokers", EmulatedBroker::registerBroker);
+    /** Starts a new incarnation of each broker. None may be running. */
+    void startBrokers() {
+        stoppedBrokers.forEach(EmulatedBroker::closeSockets);
+        stoppedBrokers.clear();
+        for (int id = 1; id <= brokerCount; id++) {
+            brokers.add(new EmulatedBroker(id, clusterId, controllers, brokerLoops.get(id % brokerLoops.size())));
+        }
+        runOnAllBrokers("Registering the brokers", broker -> {
+            BrokerInfo previous = getImage().brokers().get(broker.getId());
+            return broker.registerBroker(previous == null ? RegisterBrokerRequest.NO_EPOCH : previous.epoch());
+        });
         waitForImage(
                 "all brokers unfenced",
                 image -> image.brokers().size() == brokers.size()
@@ -73,6 +84,12 @@ final class SimulatedFleet implements AutoCloseable {
     void crashBroker(int brokerId) {
         brokers.stream().filter(broker -> broker.getId() == brokerId).forEach(EmulatedBroker::closeSockets);
         brokers.removeIf(broker -> broker.getId() == brokerId);
+    }
+
+    void stopHeartbeats() {
+        brokers.forEach(EmulatedBroker::stopHeartbeats);
+        stoppedBrokers.addAll(brokers);
+        brokers.clear();
     }
 
     <T> List<T> runOnAllBrokers(String description, Function<EmulatedBroker, CompletableFuture<T>> action) {

@@ -150,7 +150,8 @@ final class CodecFactory {
                             elements[retainedCount++] = element;
                         }
                     }
-                    return List.of(retainedCount == elements.length ? elements : Arrays.copyOf(elements, retainedCount));
+                    return List.of(
+                            retainedCount == elements.length ? elements : Arrays.copyOf(elements, retainedCount));
                 });
     }
 

@@ -1,8 +1,8 @@
 package io.runflat.common.codec;
 
-import java.util.function.Predicate;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
+import java.util.function.Predicate;
 
 /** Reads primitive values, never past the end of the innermost record. */
 final class Decoder {

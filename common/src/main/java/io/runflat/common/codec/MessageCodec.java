@@ -1,11 +1,11 @@
 package io.runflat.common.codec;
 
-import java.util.function.Predicate;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.WireTag;
+import java.util.function.Predicate;
 
 /**
  * Encodes a record, or a sealed interface of records, in a format that is derived from its declaration. Thread-safe.

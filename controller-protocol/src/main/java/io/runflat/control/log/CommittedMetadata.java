@@ -1,8 +1,5 @@
 package io.runflat.control.log;
 
-import java.util.Arrays;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.control.log.MetadataLog.Position;
@@ -11,8 +8,11 @@ import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -124,7 +124,9 @@ public final class CommittedMetadata {
 
     /** Returns the encoded size of the proposed entries that have not committed. */
     long getProposedBytes() {
-        return proposedEntries.stream().mapToLong(proposed -> proposed.bytes().length).sum();
+        return proposedEntries.stream()
+                .mapToLong(proposed -> proposed.bytes().length)
+                .sum();
     }
 
     void clearProposedEntries() {

@@ -1,12 +1,12 @@
 package io.runflat.control.log;
 
-import io.runflat.common.PartitionId;
-import java.util.HashMap;
 import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -100,8 +100,10 @@ public final class MetadataWriter {
      */
     public void flushBatch() {
         boolean hasCapacity = appendedVersion - committed.getVersion() < MAX_UNCOMMITTED_ENTRIES;
-        if (!closed && entryRequired && (hasCapacity || isBatchLarge())
- && committed.getProposedBytes() < MAX_UNCOMMITTED_BYTES) {
+        if (!closed
+                && entryRequired
+                && (hasCapacity || isBatchLarge())
+                && committed.getProposedBytes() < MAX_UNCOMMITTED_BYTES) {
             appendBatch(/* acceptedLossVersion= */ 0);
         }
     }

@@ -47,7 +47,8 @@ class MetadataWriterTest {
         writer.flushBatch();
 
         CommittedMetadata standby = replayEntries();
-        assertThat(standby.getState().createRecords()).isEqualTo(writer.getState().createRecords());
+        assertThat(standby.getState().createRecords())
+                .isEqualTo(writer.getState().createRecords());
         assertThat(entries.getFirst().length).isLessThan(standby.createSnapshot().length + 100);
     }
 

@@ -7,9 +7,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries an entry above {@link #FRAGMENT_BYTES} as consecutive Raft entries. It is delivered at the
- * position of its last fragment, or never if the leadership ends first. An instance joins the fragments of one log, on
- * one thread.
+ * Carries an entry above {@link #FRAGMENT_BYTES} as consecutive Raft entries. It is delivered at the position of its
+ * last fragment, or never if the leadership ends first. An instance joins the fragments of one log, on one thread.
  */
 final class EntryFragments {
     /** No valid varint starts like this, and therefore no metadata entry does. */

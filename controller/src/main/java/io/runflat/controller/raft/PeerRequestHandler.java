@@ -1,6 +1,5 @@
 package io.runflat.controller.raft;
 
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import io.runflat.controller.raft.PeerProtocol.Method;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +7,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
@@ -58,7 +58,8 @@ final class PeerRequestHandler {
                 startElection(StartLeaderElectionRequestProto.parseFrom(payload))
                         .toByteArray();
             case APPEND_ENTRIES ->
-                appendOrDeferEntries(AppendEntriesRequestProto.parseFrom(payload)).toByteArray();
+                appendOrDeferEntries(AppendEntriesRequestProto.parseFrom(payload))
+                        .toByteArray();
             case INSTALL_SNAPSHOT ->
                 installSnapshot(InstallSnapshotRequestProto.parseFrom(payload)).toByteArray();
             case GET_STATUS -> throw new IllegalArgumentException("Ratis does not answer " + method);
@@ -83,8 +84,8 @@ final class PeerRequestHandler {
     }
 
     /**
-     * Ratis keeps every entry on the heap until it is applied. While the controller's loop is behind, the request counts
-     * only as a heartbeat, and the reply makes the leader send the entries again.
+     * Ratis keeps every entry on the heap until it is applied. While the controller's loop is behind, the request
+     * counts only as a heartbeat, and the reply makes the leader send the entries again.
      */
     private AppendEntriesReplyProto appendOrDeferEntries(AppendEntriesRequestProto request) throws IOException {
         if (request.getEntriesCount() == 0 || !hasFullBacklog()) {

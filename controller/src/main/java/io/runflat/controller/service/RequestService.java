@@ -1,21 +1,21 @@
 package io.runflat.controller.service;
 
-import io.runflat.control.protocol.ControllerMessage.LogItem;
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.SortedMap;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
 import io.runflat.control.protocol.ClientMessage;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ControllerMessage;
+import io.runflat.control.protocol.ControllerMessage.LogItem;
 import io.runflat.control.protocol.ControllerServices;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,8 +66,9 @@ public final class RequestService {
 
     /** Each slow subscriber could otherwise retain another snapshot. It reconnects and gets the current one. */
     private void abortOldestTransfers() {
-        SortedMap<LogItem, List<Client>> clientsByItem = new TreeMap<>(
-                Comparator.comparingLong(LogItem::version).thenComparing(LogItem::snapshot).reversed());
+        SortedMap<LogItem, List<Client>> clientsByItem = new TreeMap<>(Comparator.comparingLong(LogItem::version)
+                .thenComparing(LogItem::snapshot)
+                .reversed());
         for (Client client : clients.getListeners()) {
             LogItem item = client.subscription == null ? null : client.subscription.findItemInTransfer();
             if (item != null && !feed.retainsItem(item)) {

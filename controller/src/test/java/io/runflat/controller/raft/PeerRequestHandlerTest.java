@@ -55,8 +55,11 @@ class PeerRequestHandlerTest {
                     term = 2;
                     return StartLeaderElectionReplyProto.getDefaultInstance();
                 }));
-        DivisionInfo info = createStub(DivisionInfo.class, Map.of("getCurrentTerm", () -> term, "getLastAppliedIndex", () -> 0L));
-        RaftLog log = createStub(RaftLog.class, Map.of("getFlushIndex", () -> 0L, "getNextIndex", () -> nextIndex, "getLastCommittedIndex", () -> 0L));
+        DivisionInfo info =
+                createStub(DivisionInfo.class, Map.of("getCurrentTerm", () -> term, "getLastAppliedIndex", () -> 0L));
+        RaftLog log = createStub(
+                RaftLog.class,
+                Map.of("getFlushIndex", () -> 0L, "getNextIndex", () -> nextIndex, "getLastCommittedIndex", () -> 0L));
         RaftServer.Division division = createStub(
                 RaftServer.Division.class,
                 Map.of("getRaftServer", () -> server, "getInfo", () -> info, "getRaftLog", () -> log));

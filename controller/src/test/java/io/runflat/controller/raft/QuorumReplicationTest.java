@@ -1,12 +1,12 @@
 package io.runflat.controller.raft;
 
-import java.util.concurrent.CompletableFuture;
 import static io.runflat.controller.raft.TestQuorum.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.controller.raft.TestMember.DiskState;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -207,7 +207,8 @@ class QuorumReplicationTest {
         try (TestQuorum quorum = new TestQuorum(directory, 3)) {
             quorum.startAllMembers();
             quorum.waitUntilIntact();
-            int followerId = quorum.getOtherIds(quorum.commitEntries(1).getNodeId()).getFirst();
+            int followerId =
+                    quorum.getOtherIds(quorum.commitEntries(1).getNodeId()).getFirst();
             quorum.assertConvergence();
             CompletableFuture<Void> release = new CompletableFuture<>();
             quorum.getMember(followerId).blockLoop(release);
