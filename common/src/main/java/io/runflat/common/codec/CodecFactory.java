@@ -146,7 +146,7 @@ final class CodecFactory {
                     int retainedCount = 0;
                     for (int index = 0; index < elements.length; index++) {
                         Object element = elementCodec.read(decoder);
-                        if (element != SKIPPED) {
+                        if (!SKIPPED.equals(element)) {
                             elements[retainedCount++] = element;
                         }
                     }
