@@ -29,6 +29,7 @@ import io.runflat.control.protocol.RegisterBrokerRequest;
 import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.control.protocol.UnregisterBrokerRequest;
 import io.runflat.controller.admin.BrokerConfigControl;
+import io.runflat.controller.admin.Revocations;
 import io.runflat.controller.admin.SecurityControl;
 import io.runflat.controller.admin.TopicConfigControl;
 import io.runflat.controller.admin.TopicControl;
@@ -86,6 +87,7 @@ final class ActiveController {
     private final TopicControl topics;
     private final TopicConfigControl topicConfigs;
     private final BrokerConfigControl brokerConfigs;
+    private final Revocations revocations;
     private final SecurityControl security;
     private @Nullable ScheduledTask tickTask;
     private long lastTickMs;
@@ -126,7 +128,8 @@ final class ActiveController {
         this.topics = new TopicControl(config.placementWidth(), writer, partitions, tombstones, random);
         this.topicConfigs = new TopicConfigControl(writer, partitions);
         this.brokerConfigs = new BrokerConfigControl(writer);
-        this.security = new SecurityControl(writer);
+        this.revocations = new Revocations(writer, brokers);
+        this.security = new SecurityControl(writer, revocations);
     }
 
     void start() {
@@ -198,6 +201,7 @@ final class ActiveController {
         clusterVersion.advanceTime(elapsedMs);
         topicConfigs.applyBrokerDefaults();
         tombstones.advanceTime(elapsedMs);
+        revocations.advanceTime(elapsedMs);
         deferredRequests.advanceTime(elapsedMs);
         responses.advanceTime(elapsedMs);
     }
@@ -235,10 +239,12 @@ final class ActiveController {
                 serveAdminRequest(request, stamp, brokerConfigs::alterConfigs, responder);
             case UnregisterBrokerRequest request ->
                 serveAdminRequest(request, stamp, registrations::unregisterBroker, responder);
-            case CreateAclsRequest request -> serveGrowthRequest(request, stamp, security::createAcls, responder);
-            case DeleteAclsRequest request -> serveAdminRequest(request, stamp, security::deleteAcls, responder);
+            case CreateAclsRequest request ->
+                serveAwaitedRequest(request, stamp, _ -> security.createAcls(request, createCapacity()), responder);
+            case DeleteAclsRequest request -> serveAwaitedRequest(request, stamp, security::deleteAcls, responder);
             case AlterCredentialsRequest request ->
-                serveGrowthRequest(request, stamp, security::alterCredentials, responder);
+                serveAwaitedRequest(
+                        request, stamp, _ -> security.alterCredentials(request, createCapacity()), responder);
             case AlterQuotasRequest request -> serveGrowthRequest(request, stamp, security::alterQuotas, responder);
             case AlterReassignmentsRequest request ->
                 serveGrowthRequest(request, stamp, reassignments::alterReassignments, responder);
@@ -322,8 +328,11 @@ final class ActiveController {
     /** For an admin request that can add metadata or replicas. */
     private <R, Q extends ControllerRequest<R>> void serveGrowthRequest(
             Q request, RequestStamp stamp, BiFunction<Q, ClusterCapacity, R> handler, ControllerResponder responder) {
-        serveAdminRequest(
-                request, stamp, _ -> handler.apply(request, new ClusterCapacity(state, config.heapBytes())), responder);
+        serveAdminRequest(request, stamp, _ -> handler.apply(request, createCapacity()), responder);
+    }
+
+    private ClusterCapacity createCapacity() {
+        return new ClusterCapacity(state, config.heapBytes());
     }
 
     /** A raised retention default is in the registration's entry, so the broker never deletes by the previous one. */

@@ -64,6 +64,21 @@ class TopicRecreationTest {
     }
 
     @Test
+    void repeatedDeletionTimesOutUntilTheIsrHasAppliedTheFirst() {
+        deleteWithIsolatedIsr();
+        cluster.electController(TestCluster.SECOND_CONTROLLER);
+        cluster.scheduler.runForMs(10_000);
+        assertDeletionIsUnconfirmed();
+        assertThat(cluster.getImage().tombstones()).containsOnlyKeys("topic");
+
+        cluster.getBroker(2).process.resume();
+        cluster.waitUntil(() -> !cluster.isFenced(2), 1_000);
+
+        assertThat(cluster.send(deletion).outcomes()).containsExactly(Outcome.SUCCESS);
+        assertThat(cluster.getImage().tombstones()).isEmpty();
+    }
+
+    @Test
     void acknowledgesTheDeletionAfterTheReadLeaseOfAnIsolatedLeader() {
         cluster.getBroker(1).process.pause();
         cluster.waitUntil(() -> cluster.isFenced(1), 3_000);

@@ -7,6 +7,7 @@ import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.control.protocol.Outcome;
 import io.runflat.kafka.protocol.TopicReference;
+import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicInfo;
@@ -188,6 +189,30 @@ class MetadataTest {
 
         assertThat(broker.scheduler.getNowMs()).isLessThan(300);
         assertThat(broker.adminRequests).hasSize(1);
+    }
+
+    @Test
+    void listsADeletedTopicWithoutLeadersWhileABrokerMayServeIt() {
+        broker.deleteTopic(topic);
+        broker.tombstones.put(
+                "events", new MetadataRecord.TopicTombstone("events", List.of(List.of(2, 3)), topic.id(), 2));
+
+        var allTopics = client.callApi(new MetadataRequestData().setTopics(null), 13, MetadataResponseData.class);
+        assertThat(List.of(
+                        allTopics.topics().find("events"),
+                        describeTopic(new MetadataRequestTopic().setName("events"), true),
+                        describeTopic(
+                                new MetadataRequestTopic()
+                                        .setName(null)
+                                        .setTopicId(TopicReference.convertToUuid(topic.id())),
+                                false)))
+                .allSatisfy(described -> {
+                    assertThat(described.errorCode()).isZero();
+                    assertThat(described.partitions())
+                            .map(partition -> partition.leaderId())
+                            .containsExactly(-1, -1);
+                });
+        assertThat(broker.adminRequests).isEmpty();
     }
 
     private Errors getTopicError(String name, boolean allowCreation) {

@@ -22,6 +22,8 @@ import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicCreation;
@@ -81,6 +83,7 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
     private final List<EmbeddedChannel> channels = new ArrayList<>();
     long nextProducerId = AllocateProducerIdsRequest.MIN_PRODUCER_ID;
 
+    final TreeMap<String, MetadataRecord.TopicTombstone> tombstones = new TreeMap<>();
     SecurityImage securityImage = SecurityImage.EMPTY;
 
     TestBroker() {
@@ -210,7 +213,16 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
 
     @Override
     public ClusterImage getImage() {
-        return new ClusterImage(1, 1, brokers, topics, topicsByName, securityImage, BrokerOverrides.EMPTY);
+        return new ClusterImage(
+                1,
+                1,
+                brokers,
+                topics,
+                topicsByName,
+                securityImage,
+                BrokerOverrides.EMPTY,
+                tombstones,
+                ClusterVersion.LATEST);
     }
 
     @Override

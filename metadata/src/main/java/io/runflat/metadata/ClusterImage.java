@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * reference. A reader may miss intermediate images.
  *
  * @param version increases with every committed change
+ * @param tombstones the deleted topics that a broker may still serve, by name
  * @param clusterVersion the {@link ClusterVersion} that every node supports
  */
 public record ClusterImage(
@@ -24,6 +25,7 @@ public record ClusterImage(
         SortedMap<String, TopicInfo> topicsByName,
         SecurityImage security,
         BrokerOverrides overrides,
+        SortedMap<String, MetadataRecord.TopicTombstone> tombstones,
         int clusterVersion) {
     public static final ClusterImage EMPTY = new ClusterImage(
             0,
@@ -33,6 +35,7 @@ public record ClusterImage(
             Collections.emptySortedMap(),
             SecurityImage.EMPTY,
             BrokerOverrides.EMPTY,
+            Collections.emptySortedMap(),
             ClusterVersion.INITIAL);
 
     /** Creates an image of the latest cluster version. */
@@ -44,7 +47,16 @@ public record ClusterImage(
             SortedMap<String, TopicInfo> topicsByName,
             SecurityImage security,
             BrokerOverrides overrides) {
-        this(formationId, version, brokers, topics, topicsByName, security, overrides, ClusterVersion.LATEST);
+        this(
+                formationId,
+                version,
+                brokers,
+                topics,
+                topicsByName,
+                security,
+                overrides,
+                Collections.emptySortedMap(),
+                ClusterVersion.LATEST);
     }
 
     /** Creates an image without ACLs, credentials, quotas and dynamic broker settings. */

@@ -6,6 +6,7 @@ import io.runflat.common.WireTag;
 import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.QuotaKey;
 import io.runflat.metadata.security.ScramCredential;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -87,9 +88,40 @@ public sealed interface MetadataRecord {
      * Reserves the name of a deleted topic until no broker can serve that topic any more.
      *
      * @param isrs the distinct ISRs of its partitions at the deletion
+     * @param id null, like {@code partitionCount}, if release 0.3.0 wrote this record. Brokers then do not list the
+     *     topic
      */
     @WireTag(10)
-    record TopicTombstone(String name, List<List<Integer>> isrs) implements MetadataRecord {}
+    record TopicTombstone(
+            String name,
+            List<List<Integer>> isrs,
+            @Nullable TopicId id,
+            @Nullable Integer partitionCount) implements MetadataRecord {
+        private static final PartitionInfo LISTED_PARTITION = new PartitionInfo(
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                PartitionInfo.NO_BROKER,
+                /* leaderEpoch= */ -1,
+                0,
+                0,
+                0,
+                PartitionInfo.NO_BROKER,
+                /* recovering= */ false,
+                -1,
+                List.of());
+
+        /**
+         * Returns the topic with the default configuration, and partitions without replicas, leader and leader epoch.
+         */
+        public @Nullable TopicInfo createListedTopic() {
+            return id == null || partitionCount == null
+                    ? null
+                    : new TopicInfo(
+                            id, name, TopicConfig.DEFAULT, Collections.nCopies(partitionCount, LISTED_PARTITION));
+        }
+    }
 
     @WireTag(11)
     record TombstoneRemoval(String name) implements MetadataRecord {}

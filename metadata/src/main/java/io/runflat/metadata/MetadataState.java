@@ -167,6 +167,7 @@ public final class MetadataState {
                 Collections.unmodifiableSortedMap(byName),
                 security.createImage(),
                 overrides,
+                Collections.unmodifiableSortedMap(new TreeMap<>(tombstones)),
                 clusterVersion);
         return lastImage;
     }

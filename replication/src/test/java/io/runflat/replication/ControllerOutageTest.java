@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.control.protocol.ControllerError;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The ISR reaches no controller: it gets no lease and no image, and its proposals time out. */
@@ -17,19 +19,22 @@ class ControllerOutageTest {
         cluster.proposalResult = ControllerError.TIMED_OUT;
     }
 
-    /** Only broker 4, which has no replica and no connection to the ISR, receives the deletion. */
-    @Test
-    @ExpectedToFail(value = "isolated-isr-serves-deleted-topic", withExceptions = AssertionError.class)
-    void isolatedIsrAcknowledgesNoWriteToADeletedTopic() {
+    /**
+     * An outage of the controllers and a deletion that only broker 4 receives give the ISR the same input. It must
+     * serve in the first history, so the controller reports no deletion in the second.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void isolatedIsrKeepsServing(boolean isTopicDeleted) {
         cluster.isolate(4);
-        cluster.topicDeleted = true;
+        cluster.topicDeleted = isTopicDeleted;
         cluster.publishImage(4);
         cluster.scheduler.runForMs(60_000);
 
         TestBroker.AppendResult result = leader.append(1);
         cluster.scheduler.runForMs(5_000);
 
-        assertThat(result.error).isNotEqualTo(PartitionError.NONE);
+        assertThat(result.error).isEqualTo(PartitionError.NONE);
     }
 
     @Test

@@ -209,6 +209,7 @@ final class TestCluster implements ControllerChannel {
                 new TreeMap<>(topicDeleted ? Map.of() : Map.of(topic.name(), topic)),
                 security,
                 overrides,
+                new TreeMap<>(),
                 clusterVersion);
     }
 

@@ -121,6 +121,7 @@ final class ClusterConnection implements AutoCloseable {
                             image.topicsByName(),
                             image.security(),
                             image.overrides(),
+                            image.tombstones(),
                             image.clusterVersion()),
                     quorum);
         }

@@ -20,6 +20,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Changes ACLs, credentials and quotas. Brokers check the values; this class bounds the size of the metadata. */
 public final class SecurityControl {
@@ -34,13 +38,77 @@ public final class SecurityControl {
 
     private final MetadataWriter writer;
     private final SecurityState state;
+    private final Revocations revocations;
 
-    public SecurityControl(MetadataWriter writer) {
+    public SecurityControl(MetadataWriter writer, Revocations revocations) {
+        this.revocations = revocations;
         this.writer = writer;
         this.state = writer.getState().getSecurity();
     }
 
-    public Outcome.Response createAcls(CreateAclsRequest request, ClusterCapacity capacity) {
+    /** A denial is a revocation. The result is null until {@link Revocations} has decided. */
+    public Supplier<Outcome.@Nullable Response> createAcls(CreateAclsRequest request, ClusterCapacity capacity) {
+        return awaitRevocations(
+                writeAcls(request, capacity),
+                request.acls().stream().map(acl -> !acl.allowed()).toList());
+    }
+
+    /** A filter without a match waits too, because it may repeat a deletion that is not in effect yet. */
+    public Supplier<DeleteAclsRequest.@Nullable Response> deleteAcls(DeleteAclsRequest request) {
+        DeleteAclsRequest.Response response = writeAclRemovals(request);
+        Supplier<Outcome.@Nullable Response> outcomes = awaitRevocations(
+                new Outcome.Response(response.results().stream()
+                        .map(DeleteAclsRequest.Result::outcome)
+                        .toList()),
+                response.results().stream().map(_ -> true).toList());
+        return () -> {
+            Outcome.Response decided = outcomes.get();
+            return decided == null
+                    ? null
+                    : new DeleteAclsRequest.Response(
+                            IntStream.range(0, response.results().size())
+                                    .mapToObj(index -> new DeleteAclsRequest.Result(
+                                            decided.outcomes().get(index),
+                                            response.results().get(index).deletedAcls()))
+                                    .toList());
+        };
+    }
+
+    /** Every change but a user's first credential is a revocation: PLAIN accepts only the newest password. */
+    public Supplier<Outcome.@Nullable Response> alterCredentials(
+            AlterCredentialsRequest request, ClusterCapacity capacity) {
+        List<Boolean> isRevocation = request.changesByUser().stream()
+                .map(changes -> changes.stream()
+                        .anyMatch(change -> change.credential() == null
+                                || state.findNewestCredential(change.key().user())
+                                        .isPresent()))
+                .toList();
+        return awaitRevocations(writeCredentials(request, capacity), isRevocation);
+    }
+
+    /** Also withholds {@code RESOURCE_NOT_FOUND}, which tells the client that a credential no longer applies. */
+    private Supplier<Outcome.@Nullable Response> awaitRevocations(
+            Outcome.Response written, List<Boolean> isRevocation) {
+        List<Outcome> outcomes = written.outcomes();
+        IntPredicate isAwaited = index -> isRevocation.get(index)
+                && (outcomes.get(index).isSuccess()
+                        || outcomes.get(index).error() == ControllerError.RESOURCE_NOT_FOUND);
+        if (IntStream.range(0, outcomes.size()).noneMatch(isAwaited)) {
+            return () -> written;
+        }
+        Supplier<@Nullable Outcome> revocation = revocations.trackWrittenVersion();
+        return () -> {
+            Outcome result = revocation.get();
+            return result == null
+                    ? null
+                    : new Outcome.Response(IntStream.range(0, outcomes.size())
+                            .mapToObj(index ->
+                                    isAwaited.test(index) && !result.isSuccess() ? result : outcomes.get(index))
+                            .toList());
+        };
+    }
+
+    private Outcome.Response writeAcls(CreateAclsRequest request, ClusterCapacity capacity) {
         return RejectionException.collectOutcomes(request.acls(), acl -> {
             checkLength("The resource name", acl.pattern().name(), MAX_RESOURCE_NAME_BYTES);
             checkLength("The principal", acl.principal(), MAX_CLIENT_NAME_BYTES);
@@ -52,7 +120,7 @@ public final class SecurityControl {
         });
     }
 
-    public DeleteAclsRequest.Response deleteAcls(DeleteAclsRequest request) {
+    private DeleteAclsRequest.Response writeAclRemovals(DeleteAclsRequest request) {
         long maxFilterCount = MAX_COMPARISON_COUNT / Math.max(state.getAcls().size(), 1);
         if (request.filters().size() > maxFilterCount) {
             Outcome rejection = new Outcome(
@@ -72,7 +140,7 @@ public final class SecurityControl {
         return new DeleteAclsRequest.Response(results);
     }
 
-    public Outcome.Response alterCredentials(AlterCredentialsRequest request, ClusterCapacity capacity) {
+    private Outcome.Response writeCredentials(AlterCredentialsRequest request, ClusterCapacity capacity) {
         return RejectionException.collectOutcomes(request.changesByUser(), changes -> {
             for (MetadataRecord.Credential change : changes) {
                 ScramCredential.Key key = change.key();

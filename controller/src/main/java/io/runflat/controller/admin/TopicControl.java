@@ -193,12 +193,18 @@ public final class TopicControl {
         });
     }
 
-    /** The result is null until no broker can serve a deleted topic, or an ISR that may serve it is unreachable. */
+    /**
+     * The result is null until no broker can serve a deleted topic, or an ISR that may serve it is unreachable. A
+     * repeated deletion waits for the first one.
+     */
     public Supplier<Outcome.@Nullable Response> deleteTopics(DeleteTopicsRequest request) {
         List<TopicId> topicIds = request.topicIds();
         Map<TopicId, String> deletedNames = new HashMap<>();
         List<Outcome> outcomes = RejectionException.collectOutcomes(
-                        topicIds, id -> deletedNames.put(id, deleteTopic(id)))
+                        topicIds,
+                        id -> deletedNames.put(
+                                id,
+                                Objects.requireNonNullElseGet(tombstones.findReservedName(id), () -> deleteTopic(id))))
                 .outcomes();
         return () -> deletedNames.values().stream().anyMatch(tombstones::isReleaseExpected)
                 ? null

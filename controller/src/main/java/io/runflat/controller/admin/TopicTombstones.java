@@ -1,6 +1,7 @@
 package io.runflat.controller.admin;
 
 import io.runflat.common.CodeProbes;
+import io.runflat.common.TopicId;
 import io.runflat.control.log.MetadataWriter;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.Outcome;
@@ -8,7 +9,6 @@ import io.runflat.controller.broker.BrokerControl;
 import io.runflat.controller.validation.RejectionException;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
-import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicState;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,27 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reserves the name of a deleted topic while a broker may still serve that topic, so that no client takes its records
- * for those of a successor. The response to the deletion waits for the same condition.
- *
- * <p>A leader needs no controller while its whole ISR follows it. So a deletion is in effect only once one member of
- * each ISR has applied it, has restarted or was unregistered, and the leader's evidence of that member has expired, as
- * has each lease that a controller granted before the deletion.
+ * for those of a successor. The response to the deletion waits for the same condition. So that no write follows a
+ * report of the topic as unknown, brokers list it without leaders meanwhile.
  */
 public final class TopicTombstones {
-    /** Exceeds the time for which a follower's response confirms a leadership. */
-    static final long GRACE_PERIOD_MS = 1_500;
-
-    private static final class Tombstone {
-        private final MetadataRecord.TopicTombstone record;
-        private final long version;
-        private long ageMs;
-        private long graceElapsedMs;
-
-        Tombstone(MetadataRecord.TopicTombstone record, long version) {
-            this.record = record;
-            this.version = version;
-        }
-    }
+    private record Tombstone(MetadataRecord.TopicTombstone record, ServingBarrier barrier) {}
 
     private final MetadataWriter writer;
     private final MetadataState state;
@@ -55,25 +39,34 @@ public final class TopicTombstones {
 
     /** Called after the topic's removal was written. */
     void addTombstone(TopicState topic) {
-        List<List<Integer>> isrs = topic.getPartitions().stream()
-                .map(PartitionInfo::isr)
-                .filter(isr -> !isr.isEmpty())
-                .map(isr -> isr.stream().sorted().toList())
-                .distinct()
-                .toList();
-        MetadataRecord.TopicTombstone record = new MetadataRecord.TopicTombstone(topic.getName(), isrs);
+        MetadataRecord.TopicTombstone record = new MetadataRecord.TopicTombstone(
+                topic.getName(),
+                ServingBarrier.listDistinctIsrs(topic.getPartitions().stream()),
+                topic.getId(),
+                topic.getPartitions().size());
         writer.writeRecord(record);
         trackTombstone(record);
     }
 
     private void trackTombstone(MetadataRecord.TopicTombstone record) {
-        tombstones.put(record.name(), new Tombstone(record, writer.getWrittenVersion()));
+        tombstones.put(
+                record.name(),
+                new Tombstone(record, new ServingBarrier(state, brokers, writer.getWrittenVersion(), record.isrs())));
     }
 
     /** Returns whether {@code name} is reserved, but will be released without any broker having to return. */
     public boolean isReleaseExpected(String name) {
         Tombstone tombstone = tombstones.get(name);
-        return tombstone != null && findUnreachableIsr(tombstone) == null;
+        return tombstone != null && tombstone.barrier.findUnreachableIsr() == null;
+    }
+
+    @Nullable
+    String findReservedName(TopicId topicId) {
+        return tombstones.values().stream()
+                .filter(tombstone -> topicId.equals(tombstone.record.id()))
+                .map(tombstone -> tombstone.record.name())
+                .findFirst()
+                .orElse(null);
     }
 
     void checkNameIsReleased(String name) {
@@ -94,7 +87,7 @@ public final class TopicTombstones {
 
     private String describeReservation(Tombstone tombstone) {
         String name = tombstone.record.name();
-        List<Integer> isr = findUnreachableIsr(tombstone);
+        List<Integer> isr = tombstone.barrier.findUnreachableIsr();
         return isr == null
                 ? "The brokers have not applied the deletion of topic " + name + " yet; try again"
                 : "Brokers " + isr + " are unreachable and may still serve the deleted topic " + name
@@ -106,12 +99,9 @@ public final class TopicTombstones {
         if (tombstones.isEmpty()) {
             return;
         }
-        long appliedVersion = state.getBrokers().stream()
-                .mapToLong(broker -> getAppliedVersion(broker.id()))
-                .min()
-                .orElse(Long.MAX_VALUE);
+        long appliedVersion = ServingBarrier.getVersionOfAllBrokers(state, brokers);
         tombstones.values().stream()
-                .takeWhile(tombstone -> tombstone.version <= appliedVersion)
+                .takeWhile(tombstone -> tombstone.barrier.getVersion() <= appliedVersion)
                 .toList()
                 .forEach(this::removeTombstone);
     }
@@ -119,42 +109,15 @@ public final class TopicTombstones {
     public void advanceTime(long elapsedMs) {
         releaseAppliedNames();
         for (Tombstone tombstone : List.copyOf(tombstones.values())) {
-            boolean applied = tombstone.record.isrs().stream().allMatch(isr -> isAppliedByAnyMember(tombstone, isr));
-            tombstone.graceElapsedMs = applied ? tombstone.graceElapsedMs + elapsedMs : 0;
-            tombstone.ageMs += elapsedMs;
-            if (tombstone.graceElapsedMs >= GRACE_PERIOD_MS && !hasOutdatedLease(tombstone)) {
+            tombstone.barrier.advanceTime(elapsedMs);
+            if (tombstone.barrier.isComplete()) {
                 removeTombstone(tombstone);
             }
         }
     }
 
-    private boolean hasOutdatedLease(Tombstone tombstone) {
-        return state.getBrokers().stream()
-                .anyMatch(broker -> getAppliedVersion(broker.id()) < tombstone.version
-                        && brokers.mayHoldLease(broker.id(), tombstone.ageMs));
-    }
-
     private void removeTombstone(Tombstone tombstone) {
         tombstones.remove(tombstone.record.name());
         writer.writeRecord(new MetadataRecord.TombstoneRemoval(tombstone.record.name()));
-    }
-
-    private @Nullable List<Integer> findUnreachableIsr(Tombstone tombstone) {
-        return tombstone.record.isrs().stream()
-                .filter(isr -> !isAppliedByAnyMember(tombstone, isr)
-                        && isr.stream().allMatch(id -> brokers.getSession(id).isExpired()))
-                .findFirst()
-                .orElse(null);
-    }
-
-    private boolean isAppliedByAnyMember(Tombstone tombstone, List<Integer> isr) {
-        return isr.stream().anyMatch(brokerId -> getAppliedVersion(brokerId) >= tombstone.version);
-    }
-
-    /** A rejected probe is no proof that a broker has ended, because a firewall or a route can cause one. */
-    private long getAppliedVersion(int brokerId) {
-        return state.findBroker(brokerId) == null
-                ? Long.MAX_VALUE
-                : brokers.getSession(brokerId).getAppliedVersion();
     }
 }

@@ -127,7 +127,7 @@ public final class AlterConfigsApis implements ApiFamily {
             } else if (type != ConfigResource.Type.TOPIC) {
                 errors.setError(Errors.INVALID_REQUEST, "Resource type " + type + " is not supported");
             } else if (topic == null) {
-                errors.setUnknownTopic(alteration.resourceName());
+                errors.setUnknownTopic(alteration.resourceName(), shards.getImage());
             } else if (topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME)
                     && (replaceAll
                             || !alteration.changes().stream()

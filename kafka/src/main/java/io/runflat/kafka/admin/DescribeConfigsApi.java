@@ -110,7 +110,7 @@ public final class DescribeConfigsApi implements ApiFamily {
                 result.configs().add(describeTopicSetting(topic.config(), setting));
             }
         } else if (type == ConfigResource.Type.TOPIC) {
-            errors.setUnknownTopic(name);
+            errors.setUnknownTopic(name, shards.getImage());
         } else if (type != ConfigResource.Type.BROKER) {
             errors.setError(Errors.INVALID_REQUEST, "Resource type " + type + " is not supported");
         } else if (name.equals(Integer.toString(config.brokerId()))) {

@@ -2,6 +2,7 @@ package io.runflat.kafka.admin;
 
 import io.runflat.control.protocol.Outcome;
 import io.runflat.kafka.protocol.ControllerErrors;
+import io.runflat.metadata.ClusterImage;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +46,13 @@ interface ErrorSink {
         setError(Errors.TOPIC_AUTHORIZATION_FAILED, null);
     }
 
-    default void setUnknownTopic(String topicName) {
-        setError(Errors.UNKNOWN_TOPIC_OR_PARTITION, "Topic " + topicName + " does not exist");
+    /** A topic is unknown only once no broker can serve it. */
+    default void setUnknownTopic(String topicName, ClusterImage image) {
+        if (image.tombstones().containsKey(topicName)) {
+            setError(Errors.LEADER_NOT_AVAILABLE, "Topic " + topicName + " is being deleted");
+        } else {
+            setError(Errors.UNKNOWN_TOPIC_OR_PARTITION, "Topic " + topicName + " does not exist");
+        }
     }
 
     default void setInternalTopic() {

@@ -142,7 +142,7 @@ public final class TopicApis implements ApiFamily {
             ErrorSink errors = (code, message) -> result.setErrorCode(code).setErrorMessage(message);
             TopicReference reference =
                     new TopicReference(Objects.requireNonNullElse(target.name(), ""), target.topicId());
-            TopicInfo topic = reference.findTopic(shards.getImage());
+            TopicInfo topic = reference.findListedTopic(shards.getImage());
             if ((target.name() == null) == target.topicId().equals(Uuid.ZERO_UUID)) {
                 errors.setError(Errors.INVALID_REQUEST, "Exactly one of the topic name and the topic ID must be set");
             } else if (!context.getPermissions().isAllowedOnTopic(AclOperation.DELETE, reference, topic)) {
@@ -164,8 +164,9 @@ public final class TopicApis implements ApiFamily {
             }
             response.responses().add(result);
         }
-        Predicate<ClusterImage> applied =
-                image -> deletedIds.stream().noneMatch(id -> image.topics().containsKey(id));
+        Predicate<ClusterImage> applied = image -> deletedIds.stream()
+                .allMatch(
+                        id -> new TopicReference("", TopicReference.convertToUuid(id)).findListedTopic(image) == null);
         batch.sendRequest(
                 DeleteTopicsRequest::new,
                 Outcome.Response::outcomes,
@@ -184,7 +185,7 @@ public final class TopicApis implements ApiFamily {
             if (!context.getPermissions().isAllowedOnTopic(AclOperation.ALTER, target.name())) {
                 errors.setTopicRejection();
             } else if (topic == null) {
-                errors.setUnknownTopic(target.name());
+                errors.setUnknownTopic(target.name(), shards.getImage());
             } else if (topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
                 errors.setInternalTopic();
             } else {

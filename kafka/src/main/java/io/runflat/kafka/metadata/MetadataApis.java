@@ -67,7 +67,7 @@ public final class MetadataApis implements ApiFamily {
         ClusterImage image = shards.getImage();
         List<TopicReference> topics = listTopics(request);
         List<String> missingNames = topics.stream()
-                .filter(topic -> topic.findTopic(image) == null
+                .filter(topic -> topic.findListedTopic(image) == null
                         && isAutoCreatable(request, topic)
                         && isCreationAllowed(topic, context.getPermissions()))
                 .map(TopicReference::name)
@@ -125,7 +125,7 @@ public final class MetadataApis implements ApiFamily {
         Iterator<TopicInfo> remaining = topics == null
                 ? image.topics().values().iterator()
                 : topics.stream()
-                        .flatMap(topic -> Stream.ofNullable(topic.findTopic(image)))
+                        .flatMap(topic -> Stream.ofNullable(topic.findListedTopic(image)))
                         .iterator();
         int itemCount = topics == null ? image.topics().size() : topics.size();
         while (itemCount <= RequestContext.MAX_INLINE_ITEM_COUNT && remaining.hasNext()) {
@@ -164,12 +164,15 @@ public final class MetadataApis implements ApiFamily {
                         ? image.topics().size()
                         : request.topics().size()));
         if (selectsAllTopics(request, context)) {
-            image.topicsByName().values().stream()
+            Stream.concat(
+                            image.topicsByName().values().stream(),
+                            image.tombstones().values().stream()
+                                    .flatMap(tombstone -> Stream.ofNullable(tombstone.createListedTopic())))
                     .filter(topic -> permissions.hasTopicOperation(AclOperation.DESCRIBE, topic.name()))
                     .forEach(topic -> response.topics().add(describer.describeTopic(topic)));
         } else {
             for (TopicReference reference : listTopics(request)) {
-                TopicInfo topic = reference.findTopic(image);
+                TopicInfo topic = reference.findListedTopic(image);
                 if (!permissions.isAllowedOnTopic(AclOperation.DESCRIBE, reference, topic)) {
                     response.topics().add(describeError(reference, Errors.TOPIC_AUTHORIZATION_FAILED, context));
                 } else if (topic == null) {

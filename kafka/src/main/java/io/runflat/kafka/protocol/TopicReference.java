@@ -3,6 +3,7 @@ package io.runflat.kafka.protocol;
 import io.runflat.common.TopicId;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicInfo;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,24 @@ public record TopicReference(String name, Uuid id) {
         return hasId()
                 ? image.topics().get(convertToTopicId(id))
                 : image.topicsByName().get(name);
+    }
+
+    /**
+     * Also finds a deleted topic that a broker may still serve. Its partitions have no leader and no replicas, and its
+     * configuration is unknown.
+     */
+    public @Nullable TopicInfo findListedTopic(ClusterImage image) {
+        TopicInfo topic = findTopic(image);
+        if (topic != null) {
+            return topic;
+        }
+        return (hasId()
+                        ? image.tombstones().values().stream()
+                                .filter(tombstone -> convertToTopicId(id).equals(tombstone.id()))
+                        : Stream.ofNullable(image.tombstones().get(name)))
+                .flatMap(tombstone -> Stream.ofNullable(tombstone.createListedTopic()))
+                .findFirst()
+                .orElse(null);
     }
 
     /** The error for a partition that is missing from {@code topic}, the result of {@link #findTopic}. */
