@@ -338,15 +338,25 @@ tests:
         eval_time: 30m
         exp_samples: [{labels: '{job="faulty",node="controller-1",severity="warning"}', value: 1}]
 
-  - name: RunflatClockUnconfirmed
+  - name: RunflatRetentionPaused
     interval: 1m
     input_series:
-      - {series: 'runflat_clock_confirmed{job="healthy",instance="b1"}', values: '1x40'}
-      - {series: 'runflat_clock_confirmed{job="faulty",instance="b1"}', values: '0x40'}
+      - {series: 'runflat_retention_paused{job="healthy",instance="b1",reason="no_lease"}', values: '0x20 1x10 0x10'}
+      - {series: 'runflat_retention_paused{job="faulty",instance="b1",reason="no_lease"}', values: '1x40'}
     promql_expr_test:
-      - expr: sum without (alertname, alertstate) (ALERTS{alertname="RunflatClockUnconfirmed", alertstate="firing"})
+      - expr: sum without (alertname, alertstate) (ALERTS{alertname="RunflatRetentionPaused", alertstate="firing"})
         eval_time: 30m
-        exp_samples: [{labels: '{job="faulty",instance="b1",severity="warning"}', value: 1}]
+        exp_samples: [{labels: '{job="faulty",instance="b1",reason="no_lease",severity="warning"}', value: 1}]
+
+  - name: RunflatScrubOverdue
+    interval: 1m
+    input_series:
+      - {series: 'runflat_directory_scrub_age_seconds{job="healthy",instance="b1",directory="/data"}', values: '544000+60x40'}
+      - {series: 'runflat_directory_scrub_age_seconds{job="faulty",instance="b1",directory="/data"}', values: '604000+60x40'}
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate) (ALERTS{alertname="RunflatScrubOverdue", alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{job="faulty",instance="b1",directory="/data",severity="warning"}', value: 1}]
 
   - name: RunflatCertificateExpiring
     interval: 1m

@@ -239,15 +239,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.node }} differs from the other nodes' by {{ $value | humanizeDuration }}."
-          description: "Repair its time synchronization. One wrong clock deletes nothing early, but it sets LogAppendTime timestamps."
+          description: "Repair its time synchronization. A wrong clock deletes nothing, but it sets LogAppendTime timestamps and the range of valid CreateTime timestamps."
 
-      - alert: RunflatClockUnconfirmed
-        expr: runflat_clock_confirmed == 0
+      - alert: RunflatRetentionPaused
+        expr: runflat_retention_paused == 1
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} knows too few clocks of other nodes, so it deletes nothing by time."
-          description: "Restore its connections to the controllers, or finish their upgrade."
+          summary: "Retention on {{ $labels.instance }} is paused for {{ $labels.reason }}, so its disks fill."
+          description: "no_lease: restore its connection to an active controller. retained_logs: finish the recovery and delete retain.unassigned.logs. no_cluster_time: finish the upgrade."
+
+      # A pass is paced to take at most 6.3 days, whatever the retention.
+      - alert: RunflatScrubOverdue
+        expr: runflat_directory_scrub_age_seconds > 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The scrub of {{ $labels.directory }} on {{ $labels.instance }} has completed no pass for {{ $value | humanizeDuration }}, so corruption can be latent."
+          description: "Check that the directory is healthy and has spare bandwidth, and remove or raise storage.scrub.bytes.per.second."
 
       - alert: RunflatCertificateExpiring
         expr: runflat_certificate_expiry_timestamp_seconds - time() < 14 * 86400

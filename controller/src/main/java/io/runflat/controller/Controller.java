@@ -1,6 +1,6 @@
 package io.runflat.controller;
 
-import io.runflat.common.ClusterClock;
+import io.runflat.common.ClusterTime;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
@@ -46,10 +46,12 @@ public final class Controller {
     private final MetadataFeed feed = new MetadataFeed(committed);
     private final HeartbeatService heartbeats;
     private final RequestService requests;
-    private final ClusterClock localClock;
 
     private final BrokerHistories brokerHistories;
     private @Nullable ActiveController active;
+
+    /** Present together with {@link #active}. */
+    private @Nullable ClusterTimeControl clusterTime;
 
     /** Present while this controller leads the log. */
     private @Nullable MetadataWriter writer;
@@ -73,7 +75,6 @@ public final class Controller {
             Consumer<String> onFatalError) {
         this.config = config;
         this.loop = loop;
-        this.localClock = ClusterClock.createLocal(loop.getClock());
         this.transport = transport;
         this.log = log;
         this.random = random;
@@ -129,8 +130,8 @@ public final class Controller {
 
     private ControllerStatus respondToHeartbeat(Heartbeat heartbeat) {
         return handleHeartbeat(heartbeat)
-                .addClockReading(new ControllerStatus.ClockReading(
-                        loop.getClock().getWallClockMs(), heartbeat.sendTimeNanos(), localClock.listSteps()));
+                .addClockReading(
+                        new ControllerStatus.ClockReading(loop.getClock().getWallClockMs(), heartbeat.sendTimeNanos()));
     }
 
     private ControllerStatus handleHeartbeat(Heartbeat heartbeat) {
@@ -194,11 +195,13 @@ public final class Controller {
     private ControllerStatus grantLease(Heartbeat heartbeat) {
         long durationNanos = TimeUnit.MILLISECONDS.toNanos(config.sessionTimeoutMs() * 2 / 3);
         long quorumAgeNanos = log.getQuorumAgeNanos(term);
-        if (active == null || quorumAgeNanos >= durationNanos) {
+        if (active == null || clusterTime == null || quorumAgeNanos >= durationNanos) {
             return status;
         }
         long expiryNanos = heartbeat.sendTimeNanos() - quorumAgeNanos + durationNanos;
-        return status.addLease(new ControllerStatus.Lease(expiryNanos, active.getAppendedVersion(), durationNanos));
+        ClusterTime time = clusterTime.createReading(heartbeat.sendTimeNanos());
+        return status.addLease(
+                new ControllerStatus.Lease(expiryNanos, active.getAppendedVersion(), durationNanos, time));
     }
 
     private void handleHeartbeatDisconnect(Heartbeat.BrokerStatus broker) {
@@ -293,6 +296,7 @@ public final class Controller {
     private void startActiveController(MetadataWriter newWriter) {
         active = new ActiveController(config, loop, transport, random, newWriter);
         active.start();
+        clusterTime = new ClusterTimeControl(config.witnessIntervalMs(), loop, random, committed, newWriter);
     }
 
     private void stopActiveController() {
@@ -300,6 +304,10 @@ public final class Controller {
             LOG.info("Controller {} is no longer active in term {}", config.nodeId(), lastLedTerm);
             active.close();
             active = null;
+        }
+        if (clusterTime != null) {
+            clusterTime.close();
+            clusterTime = null;
         }
     }
 

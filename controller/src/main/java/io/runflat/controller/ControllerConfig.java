@@ -15,7 +15,7 @@ import java.util.SortedMap;
  * @param placementWidth the number of replication peers per broker at which automatic placement aims
  * @param autoLeaderRebalance whether leadership returns to the preferred replicas automatically
  * @param leaderRebalanceIntervalMs the time between two batches of such handovers
- * @param witnessIntervalMs how often the directories' durable sequence numbers are persisted
+ * @param witnessIntervalMs how often the directories' durable sequence numbers and the cluster time are persisted
  * @param heapBytes the maximum heap, which limits the metadata
  * @param acceptedLossVersion the highest metadata version whose loss the operator accepts, or 0
  * @param acceptedLossBrokerIds the brokers that may hold a log after that loss

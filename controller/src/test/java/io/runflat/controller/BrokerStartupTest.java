@@ -65,10 +65,10 @@ class BrokerStartupTest {
 
     @Test
     void stopsDuplicateNodeIdWithoutDisplacingLiveBroker() {
-        int entryCount = cluster.log.committed.size();
+        int entryCount = cluster.log.countDecisionEntries();
         TestBroker duplicate = startDuplicate(TestCluster.CLUSTER_ID);
         assertRejectsToStart(duplicate, "Another running broker has node.id=1");
-        assertThat(cluster.log.committed).hasSize(entryCount);
+        assertThat(cluster.log.countDecisionEntries()).isEqualTo(entryCount);
     }
 
     @Test

@@ -335,9 +335,9 @@ class FencingTest {
     }
 
     private void assertNoChangeFor(long durationMs) {
-        int entryCount = cluster.log.committed.size();
+        int entryCount = cluster.log.countDecisionEntries();
         cluster.scheduler.runForMs(durationMs);
-        assertThat(cluster.log.committed).hasSize(entryCount);
+        assertThat(cluster.log.countDecisionEntries()).isEqualTo(entryCount);
     }
 
     private PartitionInfo getPartition() {

@@ -482,13 +482,13 @@ class ImpairmentTest {
     }
 
     @Test
-    void brokersServeAndKeepTheirClockQuorumWhileNoControllerIsUp() {
+    void brokersServeAndCompareTheirClocksWhileNoControllerIsUp() {
         startCluster(3);
         cluster.controllerProcesses.values().forEach(process -> process.crash());
         cluster.scheduler.runForMs(20_000);
         assertThat(isIsolated(1)).isFalse();
-        assertThat(cluster.getBroker(1).lifecycle.getClusterClock().isConfirmed())
-                .isTrue();
+        assertThat(cluster.getBroker(1).lifecycle.getWallClocks().getSkewsMs())
+                .containsOnlyKeys("broker-1", "broker-2", "broker-3");
     }
 
     /** Each broker leads one partition, which its two successors follow. */

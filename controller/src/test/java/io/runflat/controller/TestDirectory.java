@@ -136,6 +136,11 @@ final class TestDirectory implements DataDirectory {
     }
 
     @Override
+    public long getScrubAgeMs() {
+        return 0;
+    }
+
+    @Override
     public int getQuarantinedFileCount() {
         return 0;
     }

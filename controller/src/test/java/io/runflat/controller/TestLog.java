@@ -1,8 +1,10 @@
 package io.runflat.controller;
 
 import io.runflat.common.EventLoop;
+import io.runflat.control.log.CommittedMetadata;
 import io.runflat.control.log.MetadataLog;
 import io.runflat.control.log.MetadataLog.Position;
+import io.runflat.metadata.MetadataRecord;
 import io.runflat.testkit.SimulationScheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +48,27 @@ final class TestLog {
         leaderId = nodeId;
         members.values().forEach(Member::scheduleDelivery);
         return discarded;
+    }
+
+    /** Counts the committed entries, except those that only store the cluster time. */
+    int countDecisionEntries() {
+        CommittedMetadata metadata = new CommittedMetadata();
+        int entryCount = 0;
+        for (Entry entry : committed) {
+            List<MetadataRecord> before = metadata.getState().createRecords();
+            metadata.applyEntry(new Position(entry.term(), 0), entry.bytes());
+            List<MetadataRecord> after = metadata.getState().createRecords();
+            if (before.equals(after) || !removeTime(before).equals(removeTime(after))) {
+                entryCount++;
+            }
+        }
+        return entryCount;
+    }
+
+    private static List<MetadataRecord> removeTime(List<MetadataRecord> records) {
+        return records.stream()
+                .filter(record -> !(record instanceof MetadataRecord.RunningTime))
+                .toList();
     }
 
     void setCommitsStalled(boolean stalled) {

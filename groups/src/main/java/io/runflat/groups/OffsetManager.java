@@ -2,13 +2,16 @@ package io.runflat.groups;
 
 import io.netty.buffer.ByteBufUtil;
 import io.runflat.common.ClusterClock;
+import io.runflat.common.ClusterTime;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
 import io.runflat.groups.log.GroupLogReplayer;
 import io.runflat.groups.log.LogEntry.Expiration;
 import io.runflat.groups.log.LogEntry.ExpiredOffset;
+import io.runflat.groups.log.LogEntry.Membership;
 import io.runflat.groups.log.LogEntry.OffsetCommit;
 import io.runflat.groups.log.LogEntry.OffsetDeletion;
+import io.runflat.groups.log.LogEntry.RetentionRestart;
 import io.runflat.groups.log.LogEntry.StoredOffset;
 import io.runflat.groups.log.LogWriter;
 import io.runflat.groups.log.StoredGroup;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits, deletes and expires the offsets of a coordinator's groups. Owned by the shard's event loop. Every method
@@ -148,7 +152,7 @@ final class OffsetManager {
 
     /** Removes expired offsets, the offsets of deleted topics, and groups that have nothing left. */
     void expireOffsets() {
-        Map<Long, Long> cutoffsByRetentionMs = new HashMap<>();
+        ClusterTime time = clock.getTime();
         for (StoredGroup stored : replayer.getStore().getGroups()) {
             Group group = liveGroups.findGroup(stored.getId());
             if (group != null && group.getState() != GroupState.STABLE) {
@@ -157,33 +161,45 @@ final class OffsetManager {
             Predicate<String> subscribed = group == null ? _ -> false : group.getSubscriptionFilter();
             long retentionStartMs = group == null ? stored.getMembership().timestampMs() : group.getRetentionStartMs();
             List<ExpiredOffset> expired = stored.getOffsets().stream()
-                    .filter(offset -> isExpired(offset, subscribed, retentionStartMs, cutoffsByRetentionMs))
+                    .filter(offset -> isExpired(offset, subscribed, retentionStartMs, time))
                     .limit(MAX_EXPIRED_OFFSETS_PER_GROUP)
                     .map(offset -> new ExpiredOffset(offset.partitionId(), offset.commitTimestampMs()))
                     .toList();
+            // After a failed write, the next check finds the same offsets.
             if (!expired.isEmpty() || stored.isUnused()) {
                 CodeProbes.recordHit("groups.offsets_expired");
-                // After a failed write, the next check finds the same offsets.
                 writer.writeChange(new Expiration(stored.getId(), expired), _ -> {});
+            } else if (time != null && hasTimeOfOtherTimeline(stored, retentionStartMs, time)) {
+                restartRetention(stored.getId(), group);
             }
         }
     }
 
     private boolean isExpired(
-            StoredOffset offset,
-            Predicate<String> subscribed,
-            long retentionStartMs,
-            Map<Long, Long> cutoffsByRetentionMs) {
+            StoredOffset offset, Predicate<String> subscribed, long retentionStartMs, @Nullable ClusterTime time) {
         TopicInfo topic = shard.getImage().topics().get(offset.partitionId().topicId());
         if (topic == null) {
             return true;
         }
         long retentionMs = offset.retentionMs() < 0 ? config.offsetsRetentionMs() : offset.retentionMs();
-        long cutoffMs = cutoffsByRetentionMs.computeIfAbsent(retentionMs, clock::getExpirationCutoffMs);
-        long startMs = Math.max(offset.commitTimestampMs(), retentionStartMs);
-        return startMs <= cutoffMs
-                && !subscribed.test(topic.name())
-                && !clock.isRetainedBeforeStep(startMs, retentionMs);
+        return time != null
+                && time.getMinAgeMs(offset.commitTimestampMs()) >= retentionMs
+                && (retentionStartMs == Membership.NO_TIMESTAMP || time.getMinAgeMs(retentionStartMs) >= retentionMs)
+                && !subscribed.test(topic.name());
+    }
+
+    private static boolean hasTimeOfOtherTimeline(StoredGroup stored, long retentionStartMs, ClusterTime time) {
+        return (retentionStartMs != Membership.NO_TIMESTAMP && !time.isOnTimeline(retentionStartMs))
+                || stored.getOffsets().stream().anyMatch(offset -> !time.isOnTimeline(offset.commitTimestampMs()));
+    }
+
+    private void restartRetention(String groupId, @Nullable Group group) {
+        CodeProbes.recordHit("groups.retention_restarted");
+        long nowMs = clock.estimateWriteTimeMs();
+        writer.writeChange(new RetentionRestart(groupId, nowMs), _ -> {});
+        if (group != null) {
+            group.restartRetention(nowMs);
+        }
     }
 
     private GroupError admitCommit(CommitRequest request) {

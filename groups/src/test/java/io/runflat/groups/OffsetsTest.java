@@ -21,6 +21,7 @@ import io.runflat.testkit.ControllerClocks;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -145,15 +146,60 @@ class OffsetsTest {
 
     @Test
     void forwardStepBeforeTheStartOfTheCoordinatorExpiresNoOffsetEarly() {
-        ControllerClocks controllerClocks = new ControllerClocks();
-        controllerClocks.startClusterClock(cluster.processes.getFirst());
         cluster.commitOffset(ORDERS_0, 5);
-        long stepMs = 1_000 * RETENTION_MS;
-        controllerClocks.setErrorsMs(stepMs, stepMs, stepMs);
-        cluster.moveCoordinator(cluster.addBroker(GroupCluster.MEMORY_BYTES, controllerClocks));
+        int brokerId = cluster.addBroker(GroupCluster.MEMORY_BYTES);
+        cluster.processes.forEach(process -> process.shiftWallClock(1_000 * RETENTION_MS));
+        cluster.moveCoordinator(brokerId);
         cluster.runForMs(RETENTION_MS - CHECK_INTERVAL_MS);
         assertThat(cluster.fetchOffsets()).containsOnlyKeys(ORDERS_0);
         cluster.runForMs(3 * CHECK_INTERVAL_MS);
+        assertThat(cluster.fetchOffsets()).isEmpty();
+    }
+
+    /** Each later coordinator continues from the replaced time. */
+    @ParameterizedTest
+    @ValueSource(longs = {-1_000 * RETENTION_MS, 0, 1_000 * RETENTION_MS})
+    void wallClockCommitTimeRestartsTheRetentionOnce(long errorMs) {
+        ControllerClocks controllerClocks = new ControllerClocks();
+        controllerClocks.setReachable(false);
+        int brokerId = cluster.addBroker(GroupCluster.MEMORY_BYTES, controllerClocks);
+        cluster.processes.get(brokerId).shiftWallClock(errorMs);
+        cluster.moveCoordinator(brokerId);
+        cluster.commitOffset(ORDERS_0, 5);
+        cluster.runForMs(2 * RETENTION_MS);
+
+        controllerClocks.setReachable(true);
+        cluster.runForMs(RETENTION_MS / 2);
+        cluster.moveCoordinator(0);
+        cluster.runForMs(RETENTION_MS / 2 - CHECK_INTERVAL_MS);
+        assertThat(cluster.fetchOffsets()).containsOnlyKeys(ORDERS_0);
+        cluster.runForMs(4 * CHECK_INTERVAL_MS);
+        assertThat(cluster.fetchOffsets()).isEmpty();
+    }
+
+    /** The group has given up the topic on the previous timeline. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newTimelineRestartsTheRetentionOfAnUnsubscribedOffset(boolean groupBecomesEmpty) {
+        ControllerClocks controllerClocks = new ControllerClocks();
+        cluster.moveCoordinator(cluster.addBroker(GroupCluster.MEMORY_BYTES, controllerClocks));
+        TestMember auditMember = new TestMember(cluster);
+        auditMember.metadata = TestMember.encodeSubscription("audit");
+        completeRebalance(member, auditMember);
+        auditMember.commitOffset(AUDIT_0, 6);
+        auditMember.leaveGroup();
+        if (groupBecomesEmpty) {
+            member.leaveGroup();
+        } else {
+            completeRebalance(member);
+        }
+        LongConsumer runForMs = groupBecomesEmpty ? cluster::runForMs : member::sendHeartbeatsForMs;
+        runForMs.accept(RETENTION_MS / 2);
+
+        controllerClocks.startTimeline();
+        runForMs.accept(RETENTION_MS - CHECK_INTERVAL_MS);
+        assertThat(cluster.fetchOffsets()).containsOnlyKeys(AUDIT_0);
+        runForMs.accept(4 * CHECK_INTERVAL_MS);
         assertThat(cluster.fetchOffsets()).isEmpty();
     }
 

@@ -59,6 +59,7 @@ public final class BrokerLifecycle {
     private final CommittedMetadata metadata = new CommittedMetadata();
     private final AdminRequestFilter adminRequests;
     private final CompletableFuture<Void> serving = new CompletableFuture<>();
+    private final WallClocks wallClocks;
     private final ClusterClock clusterClock;
     private final BrokerDirectories directories;
     private final ControllerVerifier verifier;
@@ -93,7 +94,8 @@ public final class BrokerLifecycle {
         this.loop = controlLoop;
         this.transport = transport;
         this.onFatalError = onFatalError;
-        this.clusterClock = new ClusterClock(loop.getClock(), controllers.size() == 1 ? 2 : 3);
+        this.wallClocks = new WallClocks(loop.getClock(), "broker-" + identity.brokerId());
+        this.clusterClock = new ClusterClock(loop.getClock(), wallClocks::getHighestTimeMs);
         this.directories = new BrokerDirectories(dataDirectories, loop);
         this.verifier = new ControllerVerifier(identity, directories, metadata, loop.getClock(), this::handleRejection);
         this.client = new ControllerClient(controllers, loop, transport, new Member());
@@ -107,8 +109,8 @@ public final class BrokerLifecycle {
                 random,
                 this::handleRegistration,
                 this::failBroker);
-        this.publisher = new ImagePublisher(loop, metadata, directories, this::handleAppliedImage);
-        this.peerMonitor = new PeerMonitor(identity.brokerId(), loop, transport, clusterClock, publisher);
+        this.publisher = new ImagePublisher(loop, metadata, directories, clusterClock, this::handleAppliedImage);
+        this.peerMonitor = new PeerMonitor(identity.brokerId(), loop, transport, wallClocks, publisher);
         this.controllerProber = new ControllerProber(client.getLocator(), loop, transport);
         this.shutdown = new GracefulShutdown(identity.brokerId(), loop);
         this.adminRequests = new AdminRequestFilter(metadata, loop.getClock());
@@ -121,6 +123,15 @@ public final class BrokerLifecycle {
 
     public PeerMonitor getPeerMonitor() {
         return peerMonitor;
+    }
+
+    public WallClocks getWallClocks() {
+        return wallClocks;
+    }
+
+    /** Returns whether the active controller has recently confirmed the applied image. */
+    public boolean hasLease() {
+        return publisher.hasLease();
     }
 
     public ClusterClock getClusterClock() {
@@ -263,8 +274,7 @@ public final class BrokerLifecycle {
         public void onControllerStatus(int nodeId, @Nullable ControllerStatus status) {
             ControllerStatus.ClockReading reading = status == null ? null : status.clockReading();
             if (reading != null) {
-                clusterClock.addSteps("controller-" + nodeId, reading.steps(), reading.requestTimeNanos());
-                clusterClock.addReading("controller-" + nodeId, reading.wallClockMs(), reading.requestTimeNanos());
+                wallClocks.addReading("controller-" + nodeId, reading.wallClockMs(), reading.requestTimeNanos());
             }
         }
 

@@ -1,5 +1,6 @@
 package io.runflat.lifecycle;
 
+import io.runflat.common.ClusterClock;
 import io.runflat.common.EventLoop;
 import io.runflat.control.log.CommittedMetadata;
 import io.runflat.control.protocol.ControllerStatus;
@@ -17,18 +18,25 @@ final class ImagePublisher {
     private final CommittedMetadata metadata;
     private final BrokerDirectories directories;
     private final KnownBrokers knownBrokers;
+    private final ClusterClock clusterClock;
     private final Runnable onImageApplied;
     private List<MetadataListener> listeners = List.of();
     private boolean applying;
-    private long leaseExpiryNanos;
+    private volatile long leaseExpiryNanos;
     private ControllerStatus.@Nullable Lease pendingLease;
     private volatile ClusterImage appliedImage = ClusterImage.EMPTY;
 
-    ImagePublisher(EventLoop loop, CommittedMetadata metadata, BrokerDirectories directories, Runnable onImageApplied) {
+    ImagePublisher(
+            EventLoop loop,
+            CommittedMetadata metadata,
+            BrokerDirectories directories,
+            ClusterClock clusterClock,
+            Runnable onImageApplied) {
         this.loop = loop;
         this.metadata = metadata;
         this.directories = directories;
         this.knownBrokers = new KnownBrokers(directories);
+        this.clusterClock = clusterClock;
         this.onImageApplied = onImageApplied;
         this.leaseExpiryNanos = loop.getClock().getMonotonicNanos();
     }
@@ -42,6 +50,7 @@ final class ImagePublisher {
         return appliedImage;
     }
 
+    /** Thread-safe. */
     boolean hasLease() {
         return loop.getClock().getMonotonicNanos() - leaseExpiryNanos < 0;
     }
@@ -78,6 +87,9 @@ final class ImagePublisher {
             long durationNanos = Objects.requireNonNullElse(
                     pendingLease.durationNanos(),
                     leaseExpiryNanos - loop.getClock().getMonotonicNanos());
+            if (pendingLease.clusterTime() != null) {
+                clusterClock.setTime(pendingLease.clusterTime());
+            }
             pendingLease = null;
             listeners.forEach(listener -> listener.renewLease(leaseExpiryNanos, durationNanos));
         }

@@ -1,7 +1,6 @@
 package io.runflat.lifecycle;
 
 import io.netty.buffer.ByteBuf;
-import io.runflat.common.ClusterClock;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.control.protocol.ControllerServices;
@@ -35,7 +34,7 @@ final class PeerLink implements ControllerLink.Listener {
     private final BrokerInfo peer;
     private final String clockName;
     private final EventLoop loop;
-    private final ClusterClock clusterClock;
+    private final WallClocks wallClocks;
     private final ControllerLink link;
     private final DelayWindow probeDelays;
     private final DelayWindow replicationDelays;
@@ -56,13 +55,13 @@ final class PeerLink implements ControllerLink.Listener {
             BrokerInfo peer,
             EventLoop loop,
             Transport transport,
-            ClusterClock clusterClock) {
+            WallClocks wallClocks) {
         this.localBrokerId = localBrokerId;
         this.formationId = formationId;
         this.peer = peer;
         this.clockName = "broker-" + peer.id();
         this.loop = loop;
-        this.clusterClock = clusterClock;
+        this.wallClocks = wallClocks;
         this.probeDelays = new DelayWindow(loop.getClock().getMonotonicMs());
         this.replicationDelays = new DelayWindow(loop.getClock().getMonotonicMs());
         this.link = new ControllerLink(transport, loop, peer::internalEndpoint, ControllerServices.PEER_PROBES, this);
@@ -153,8 +152,7 @@ final class PeerLink implements ControllerLink.Listener {
         remainingIdleTimeMs = UNREACHABLE_IDLE_TIME_MS;
         fencedVersion = response.senderFenced() ? response.metadataVersion() : -1;
         probeDelays.addSample(loop.getClock().getMonotonicNanos() - response.requestTimeNanos());
-        clusterClock.addSteps(clockName, response.clockSteps(), response.requestTimeNanos());
-        clusterClock.addReading(clockName, response.wallClockMs(), response.requestTimeNanos());
+        wallClocks.addReading(clockName, response.wallClockMs(), response.requestTimeNanos());
     }
 
     @Override

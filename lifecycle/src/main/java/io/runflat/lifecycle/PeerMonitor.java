@@ -1,7 +1,6 @@
 package io.runflat.lifecycle;
 
 import io.netty.buffer.ByteBuf;
-import io.runflat.common.ClusterClock;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
@@ -50,7 +49,7 @@ public final class PeerMonitor {
     private final int brokerId;
     private final EventLoop loop;
     private final Transport transport;
-    private final ClusterClock clusterClock;
+    private final WallClocks wallClocks;
     private final ImagePublisher publisher;
     private final Map<Integer, PeerLink> links = new ConcurrentSkipListMap<>();
     private final Queue<PeerLink> probeOrder = new ArrayDeque<>();
@@ -66,12 +65,11 @@ public final class PeerMonitor {
     private long leaselessMs;
     private volatile boolean isolated;
 
-    PeerMonitor(
-            int brokerId, EventLoop loop, Transport transport, ClusterClock clusterClock, ImagePublisher publisher) {
+    PeerMonitor(int brokerId, EventLoop loop, Transport transport, WallClocks wallClocks, ImagePublisher publisher) {
         this.brokerId = brokerId;
         this.loop = loop;
         this.transport = transport;
-        this.clusterClock = clusterClock;
+        this.wallClocks = wallClocks;
         this.publisher = publisher;
     }
 
@@ -178,7 +176,7 @@ public final class PeerMonitor {
         for (int peerId : peers.brokerIds()) {
             BrokerInfo peer = findProbedPeer(image, peerId);
             if (peer != null && !links.containsKey(peerId)) {
-                PeerLink link = new PeerLink(brokerId, image.formationId(), peer, loop, transport, clusterClock);
+                PeerLink link = new PeerLink(brokerId, image.formationId(), peer, loop, transport, wallClocks);
                 links.put(peerId, link);
                 probeOrder.add(link);
             }
@@ -277,8 +275,7 @@ public final class PeerMonitor {
                                 probe.sendTimeNanos(),
                                 loop.getClock().getWallClockMs(),
                                 image.version(),
-                                sender == null || sender.fenced(),
-                                clusterClock.listSteps()));
+                                sender == null || sender.fenced()));
             }
         }
 

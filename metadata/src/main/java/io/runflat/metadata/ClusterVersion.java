@@ -17,5 +17,8 @@ public final class ClusterVersion {
     /** An operator lists the brokers of an accepted loss of metadata, and chooses among divergent logs. */
     public static final int OPERATOR_CHOICES = 4;
 
+    /** Adds the cluster time, by which records and committed offsets expire. */
+    public static final int CLUSTER_TIME = 4;
+
     private ClusterVersion() {}
 }

@@ -150,4 +150,12 @@ public sealed interface MetadataRecord {
     /** Adds or replaces a quota, or removes it if {@code bytesPerSecond} is null. */
     @WireTag(23)
     record Quota(QuotaKey key, @Nullable Long bytesPerSecond) implements MetadataRecord {}
+
+    /**
+     * The {@link io.runflat.common.ClusterTime}. Since {@link ClusterVersion#CLUSTER_TIME}.
+     *
+     * @param acceptedLossVersion the last accepted loss of metadata before its timeline started, or 0
+     */
+    @WireTag(45)
+    record RunningTime(long timeMs, long acceptedLossVersion) implements MetadataRecord {}
 }

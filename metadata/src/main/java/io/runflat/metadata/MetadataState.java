@@ -41,6 +41,7 @@ public final class MetadataState {
     private int partitionCount;
     private int initialLeaderEpoch;
     private long nextProducerId;
+    private MetadataRecord.@Nullable RunningTime runningTime;
 
     private ClusterImage lastImage = ClusterImage.EMPTY;
     private final Set<TopicId> topicsChangedSinceImage = new LinkedHashSet<>();
@@ -67,6 +68,7 @@ public final class MetadataState {
             case MetadataRecord.TombstoneRemoval removal -> tombstones.remove(removal.name());
             case MetadataRecord.InitialLeaderEpoch epoch -> applyInitialLeaderEpoch(epoch);
             case MetadataRecord.NextProducerId next -> nextProducerId = next.producerId();
+            case MetadataRecord.RunningTime time -> runningTime = time;
             case MetadataRecord.AclAddition addition -> security.addAcl(addition.acl());
             case MetadataRecord.AclRemoval removal -> security.removeAcl(removal.acl());
             case MetadataRecord.Credential change -> security.setCredential(change.key(), change.credential());
@@ -133,6 +135,9 @@ public final class MetadataState {
         }
         records.add(new MetadataRecord.InitialLeaderEpoch(initialLeaderEpoch));
         records.add(new MetadataRecord.NextProducerId(nextProducerId));
+        if (runningTime != null) {
+            records.add(runningTime);
+        }
         records.addAll(brokers.values());
         if (!expectedBrokerIds.isEmpty()) {
             records.add(new MetadataRecord.ExpectedBrokers(getExpectedBrokerIds()));
@@ -213,6 +218,10 @@ public final class MetadataState {
 
     public long getNextProducerId() {
         return nextProducerId;
+    }
+
+    public MetadataRecord.@Nullable RunningTime findRunningTime() {
+        return runningTime;
     }
 
     public int getPartitionCount() {

@@ -61,6 +61,9 @@ public interface DataDirectory {
     /** The files in the quarantine that {@link #releaseQuarantinedFiles} has not released. */
     int getQuarantinedFileCount();
 
+    /** The time since every shard has last completed a scrub pass, or since the directory was opened. */
+    long getScrubAgeMs();
+
     /**
      * Returns whether recovery discarded a WAL frame that looked torn, which corruption of a durable frame also does.
      */

@@ -35,10 +35,7 @@ public interface LogRanges {
     /** In offset order. The newest data may be only in memory and in the WAL, and is then not listed. */
     List<HeldRange> listHeldRanges();
 
-    /**
-     * Returns a lower bound, by the monotonic clock, of the time since the offsets below {@code endOffset} were
-     * committed.
-     */
+    /** Returns a lower bound of the time since the offsets below {@code endOffset} were committed. */
     long getMinAgeMs(long endOffset);
 
     /** Returns the start of the held, absent or unflushed range that contains {@code offset}: a batch boundary. */

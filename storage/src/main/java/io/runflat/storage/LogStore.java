@@ -21,7 +21,7 @@ public interface LogStore {
     /** Frees the log's memory and, within seconds, its files. Its pending lookups fail. */
     void deleteLog(PartitionLog log);
 
-    /** Enables retention by time. Thread-safe. */
+    /** Enables write times, by which the ages of records outlast this process. Thread-safe. */
     void setClusterClock(ClusterClock clock);
 
     /**

@@ -2,15 +2,15 @@ package io.runflat.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.common.ClusterClock;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Retention by time with wrong clocks of producers, the broker and the controllers. */
+/** Retention by time with wrong wall clocks, restarts, and changes of the cluster time. */
 final class RetentionClockTest {
     private static final long RETENTION_MS = 100_000;
     private static final long YEAR_MS = 365 * 86_400_000L;
@@ -20,7 +20,6 @@ final class RetentionClockTest {
 
     private final SimulatedStorage storage = new SimulatedStorage(5).startDirectory();
     private PartitionLog log = storage.createLog(0);
-    private long localErrorMs;
     private long checkpointDurationMs;
 
     @BeforeEach
@@ -41,36 +40,6 @@ final class RetentionClockTest {
         storage.scheduler.runForMs(RETENTION_MS * 9 / 10);
         commitBatch(storage.process.getWallClockMs() - RETENTION_MS * 9 / 10);
         assertExpiresAfter(RETENTION_MS);
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {YEAR_MS, -YEAR_MS})
-    void oneWrongControllerClockChangesNothing(long errorMs) {
-        storage.controllerClocks.setErrorsMs(errorMs, 0, 0);
-        commitBatch(0);
-        storage.scheduler.runForMs(RETENTION_MS / 2);
-        storage.controllerClocks.setErrorsMs(-errorMs, 0, 0);
-        assertExpiresAfter(RETENTION_MS / 2);
-    }
-
-    @Test
-    void stepOfAllClocksDeletesNothingEarly() {
-        commitBatch(0);
-        storage.scheduler.runForMs(RETENTION_MS / 2);
-        storage.process.shiftWallClock(YEAR_MS);
-        storage.controllerClocks.setErrorsMs(YEAR_MS, YEAR_MS, YEAR_MS);
-        assertExpiresAfter(RETENTION_MS / 2);
-    }
-
-    @Test
-    void nothingExpiresWithoutAQuorumOfClocks() {
-        commitBatch(0);
-        storage.scheduler.runForMs(TOLERANCE_MS);
-        storage.controllerClocks.setErrorsMs(0);
-        storage.scheduler.runForMs(3 * RETENTION_MS);
-        assertThat(log.getStartOffset()).isZero();
-        storage.controllerClocks.setErrorsMs(0, 0);
-        assertExpiresAfter(1);
     }
 
     @ParameterizedTest
@@ -135,234 +104,157 @@ final class RetentionClockTest {
         assertThat(log.getStartOffset()).isEqualTo(1);
     }
 
-    @Test
-    void correctedBackwardStepDoesNotLowerAWriteTime() {
-        commitBatch(0);
-        storage.scheduler.runForMs(TOLERANCE_MS);
-        setAllClockErrors(-YEAR_MS);
-        storage.scheduler.runForMs(5_000);
-        setAllClockErrors(0);
-        storage.scheduler.runForMs(5_000);
-        forceCheckpoint();
-
-        assertExpiresAfterRestart(RETENTION_MS - TOLERANCE_MS - 10_000);
-    }
-
-    @Test
-    void batchWrittenDuringABackwardStepKeepsItsRetentionTime() {
-        storage.scheduler.runForMs(1_000);
-        setAllClockErrors(-YEAR_MS);
-        storage.scheduler.runForMs(1_000);
-        commitBatch(0);
-        storage.scheduler.runForMs(TOLERANCE_MS);
-        forceCheckpoint();
-        storage.controllerClocks.setErrorsMs(0, 0, 0);
-
-        assertExpiresAfterRestart(RETENTION_MS - TOLERANCE_MS);
-    }
-
+    /** The wall clock has another error in each period. The step of the last one is during the downtime. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void forwardStepOfAllClocksDeletesNothingEarlyAfterARestart(boolean controllersRestart) {
+    @CsvSource({"0, 0, 1", "0, -1, 0", "-1, -1, 0", "-1, 0, 0", "0, 1, 1", "1, 0, 0", "0, 1, 2", "0, -1, 1", "1, 1, -1"
+    })
+    void clockStepsAroundARestartChangeNothing(int errorYearsAtWrite, int errorYearsLater, int errorYearsAtRestart) {
+        storage.process.shiftWallClock(errorYearsAtWrite * YEAR_MS);
         commitBatch(0);
         storage.scheduler.runForMs(TOLERANCE_MS);
-        forceCheckpoint();
-        setAllClockErrors(YEAR_MS);
-        storage.scheduler.runForMs(5_000);
-        storage.wallClockErrorMs = YEAR_MS;
-        if (controllersRestart) {
-            storage.controllerClocks.restartControllers();
-        }
-
-        assertExpiresAfterRestart(RETENTION_MS - TOLERANCE_MS - 5_000);
-    }
-
-    @Test
-    void forwardStepDuringDowntimeDeletesNothingEarly() {
-        commitBatch(0);
-        storage.scheduler.runForMs(TOLERANCE_MS);
-        forceCheckpoint();
-        storage.wallClockErrorMs = YEAR_MS;
-        storage.controllerClocks.setErrorsMs(YEAR_MS, YEAR_MS, YEAR_MS);
-        restartStorage();
-        storage.scheduler.runForMs(TOLERANCE_MS);
-
-        assertThat(log.getStartOffset()).isZero();
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {RETENTION_MS / 2, YEAR_MS})
-    void batchFromBeforeAStepDuringDowntimeExpiresOnTime(long stepMs) {
-        commitBatch(0);
+        storage.process.shiftWallClock((errorYearsLater - errorYearsAtWrite) * YEAR_MS);
         storage.scheduler.runForMs(RETENTION_MS / 4);
         forceCheckpoint();
-        storage.wallClockErrorMs = stepMs;
-        storage.controllerClocks.setErrorsMs(stepMs, stepMs, stepMs);
+        storage.wallClockErrorMs = errorYearsAtRestart * YEAR_MS;
 
-        assertExpiresAfterRestart(RETENTION_MS * 3 / 4);
-    }
-
-    /**
-     * The controllers have seen both steps. The broker has restarted between them, so it stamps with the wrong time.
-     */
-    @ParameterizedTest
-    @ValueSource(longs = {0, YEAR_MS})
-    void reversalOfABackwardStepDuringDowntimeDeletesNothingEarly(long finalErrorMs) {
-        storage.scheduler.runForMs(1_000);
-        restartWithAllClockErrors(-YEAR_MS);
-        commitBatch(0);
-        storage.scheduler.runForMs(TOLERANCE_MS);
-        forceCheckpoint();
-        restartWithAllClockErrors(finalErrorMs);
-
-        assertThat(log.getStartOffset()).isZero();
+        assertExpiresAfterRestart(RETENTION_MS * 3 / 4 - TOLERANCE_MS);
     }
 
     @Test
-    void writeFromBeforeABackwardAndALargerForwardStepIsNotDeletedEarly() {
-        commitBatch(0);
-        storage.scheduler.runForMs(TOLERANCE_MS);
-        forceCheckpoint();
-        restartWithAllClockErrors(-YEAR_MS);
-        restartWithAllClockErrors(YEAR_MS);
-
-        assertThat(log.getStartOffset()).isZero();
-    }
-
-    /** The first step raises the write time, and the controllers forget it in their restart. */
-    @Test
-    void writeTimeThatACorrectedStepRaisedSurvivesALargerStepDuringDowntime() {
-        commitBatch(0);
-        storage.scheduler.runForMs(TOLERANCE_MS);
-        setAllClockErrors(3_600_000);
-        storage.scheduler.runForMs(5_000);
-        forceCheckpoint();
-        storage.controllerClocks.setErrorsMs(0, 0, 0);
-        storage.controllerClocks.restartControllers();
-        restartWithAllClockErrors(0);
-
-        restartWithAllClockErrors(YEAR_MS);
-
-        assertThat(log.getStartOffset()).isZero();
-        storage.scheduler.runForMs(RETENTION_MS);
-        assertThat(log.getStartOffset()).isEqualTo(1);
-    }
-
-    @Test
-    @ExpectedToFail("A forward step of most clocks that no running node has seen expires records early")
     void forwardStepWhileAllNodesAreDownDeletesNothingEarly() {
-        commitBatch(0);
-        storage.scheduler.runForMs(TOLERANCE_MS);
-        forceCheckpoint();
+        commitStoredBatch(RETENTION_MS / 2);
+        storage.losePower();
+        storage.scheduler.runForMs(10 * RETENTION_MS);
+        storage.controllerClocks.omitDuration(10 * RETENTION_MS);
         storage.wallClockErrorMs = YEAR_MS;
-        storage.controllerClocks.setErrorsMs(YEAR_MS, YEAR_MS, YEAR_MS);
-        storage.controllerClocks.restartControllers();
-        restartStorage();
-        storage.scheduler.runForMs(TOLERANCE_MS);
 
-        assertThat(log.getStartOffset()).isZero();
+        assertExpiresAfterRestart(RETENTION_MS / 2);
     }
 
     @Test
-    void stepOfOneControllerDuringDowntimeDelaysNothing() {
-        storage.controllerClocks.setErrorsMs(-RETENTION_MS / 2, 0, 0);
-        storage.controllerClocks.restartControllers();
-        commitBatch(0);
-        storage.scheduler.runForMs(RETENTION_MS * 3 / 4);
-        forceCheckpoint();
-        storage.controllerClocks.setErrorsMs(0, 0, 0);
+    void downtimeOfTheBrokerCounts() {
+        commitStoredBatch(RETENTION_MS / 4);
+        storage.losePower();
+        storage.scheduler.runForMs(RETENTION_MS / 2);
 
         assertExpiresAfterRestart(RETENTION_MS / 4);
     }
 
-    /** So a step survives a rolling restart of all nodes. */
     @Test
-    void brokerPassesOnAStepThatItHasOnlyLearned() {
-        storage.scheduler.runForMs(1_000);
-        long writeTimeMs = storage.clusterClock.getWriteTimeMs();
-        storage.wallClockErrorMs = YEAR_MS;
-        storage.controllerClocks.setErrorsMs(YEAR_MS, YEAR_MS, YEAR_MS);
+    void localAgeSufficesWithoutAClusterTime() {
+        storage.waitUntilDurable(log);
+        storage.controllerClocks.setReachable(false);
         restartStorage();
-        ClusterClock restarted = new ClusterClock(storage.process, 3);
-
-        restarted.addSteps("broker-1", storage.clusterClock.listSteps(), storage.process.getMonotonicNanos());
-        restarted.addSteps("broker-1", storage.clusterClock.listSteps(), storage.process.getMonotonicNanos());
-        assertThat(restarted.isRetainedBeforeStep(writeTimeMs, RETENTION_MS)).isFalse();
-        restarted.addSteps("broker-2", storage.clusterClock.listSteps(), storage.process.getMonotonicNanos());
-        assertThat(restarted.isRetainedBeforeStep(writeTimeMs, RETENTION_MS)).isTrue();
-        storage.scheduler.runForMs(RETENTION_MS);
-        assertThat(restarted.isRetainedBeforeStep(writeTimeMs, RETENTION_MS)).isFalse();
-    }
-
-    @Test
-    void writeTimeIsNotBeforeNowIfOneOfThreeClocksIsBehind() {
-        long nowMs = storage.process.getWallClockMs();
-        ClusterClock clock = new ClusterClock(storage.process, 3);
-        clock.addReading("correct", nowMs, storage.process.getMonotonicNanos());
-        clock.addReading("behind", nowMs - YEAR_MS, storage.process.getMonotonicNanos());
-
-        assertThat(clock.getWriteTimeMs()).isBetween(nowMs, nowMs + 1);
-    }
-
-    @Test
-    void cutoffIsNotRaisedIfOneOfThreeClocksIsAhead() {
-        long nowMs = storage.process.getWallClockMs();
-        ClusterClock clock = new ClusterClock(storage.process, 3);
-        clock.addReading("correct", nowMs, storage.process.getMonotonicNanos());
-        clock.addReading("ahead", nowMs + YEAR_MS, storage.process.getMonotonicNanos());
-
-        assertThat(clock.getExpirationCutoffMs(RETENTION_MS)).isEqualTo(nowMs - RETENTION_MS);
-    }
-
-    /** Committed offsets depend on this alone, since no step raises their write times. */
-    @Test
-    void cutoffDoesNotFollowAForwardStepOfAllClocks() {
-        storage.scheduler.runForMs(1_000);
-        long writeTimeMs = storage.clusterClock.getWriteTimeMs();
-        setAllClockErrors(YEAR_MS);
-        storage.scheduler.runForMs(RETENTION_MS / 2);
-
-        assertThat(storage.clusterClock.getExpirationCutoffMs(RETENTION_MS)).isLessThan(writeTimeMs);
-    }
-
-    @Test
-    void futureWriteTimeExpiresByTheMonotonicClock() {
-        writeBatchWithFutureWriteTime();
+        commitBatch(0);
 
         assertExpiresAfter(RETENTION_MS);
     }
 
     @Test
-    void futureWriteTimeExpiresWithALaterSegmentDespiteRestarts() {
-        writeBatchWithFutureWriteTime();
-        commitBatch(0);
+    void storedWriteTimeImpliesNoAgeWithoutAClusterTime() {
+        commitStoredBatch(RETENTION_MS / 2);
+        storage.controllerClocks.setReachable(false);
+
+        restartStorage();
+
+        assertExpiresAfter(RETENTION_MS);
+    }
+
+    /** The second restart shows that the write time was replaced, and does not merely yield to the local age. */
+    @Test
+    void retentionRestartsOnceOnANewTimeline() {
+        commitStoredBatch(RETENTION_MS * 3 / 4);
+        storage.controllerClocks.startTimeline();
+        restartStorage();
         storage.scheduler.runForMs(RETENTION_MS / 2);
         forceCheckpoint();
 
         assertExpiresAfterRestart(RETENTION_MS / 2);
     }
 
-    private void restartWithAllClockErrors(long errorMs) {
-        storage.wallClockErrorMs = errorMs;
-        storage.controllerClocks.setErrorsMs(errorMs, errorMs, errorMs);
-        restartStorage();
+    /** Releases up to 0.3.0 stored wall-clock times, and raised or lowered them after steps. */
+    @ParameterizedTest
+    @ValueSource(longs = {-YEAR_MS, -RETENTION_MS, 0, 3_600_000, YEAR_MS})
+    void wallClockWriteTimeRestartsTheRetention(long errorMs) {
+        TestBatch batch = commitBatch(0);
         storage.scheduler.runForMs(TOLERANCE_MS);
+        storage.controllerClocks.setReachable(false);
+        restartStorage();
+        long writeTimeMs = storage.process.getWallClockMs() + errorMs;
+        storage.scheduler.runForMs(TOLERANCE_MS);
+        replaceBatch(batch, writeTimeMs);
+        forceCheckpoint();
+        assertThat(log.getRanges().listHeldRanges().getFirst().times().writeTimeMs())
+                .isEqualTo(writeTimeMs);
+
+        storage.controllerClocks.setReachable(true);
+        restartStorage();
+        storage.scheduler.runForMs(RETENTION_MS / 2);
+        forceCheckpoint();
+
+        assertExpiresAfterRestart(RETENTION_MS / 2);
     }
 
-    private void writeBatchWithFutureWriteTime() {
-        setAllClockErrors(YEAR_MS);
+    /** The monotonic clock omits a suspension of the machine, so the last reading is then a year behind. */
+    @Test
+    void writeTimeIsNotExtrapolatedFromAnEarlierReading() {
+        storage.scheduler.runForMs(1_000);
+        storage.controllerClocks.setReachable(false);
+        storage.controllerClocks.omitDuration(-YEAR_MS);
         commitBatch(0);
+        storage.scheduler.runForMs(RETENTION_MS / 2);
+        storage.controllerClocks.setReachable(true);
+
+        assertExpiresAfter(RETENTION_MS / 2);
+    }
+
+    @Test
+    void writeDuringAnOutageOfTheControllersCountsFromItsCommit() {
+        storage.controllerClocks.setReachable(false);
+        storage.scheduler.runForMs(10 * RETENTION_MS);
+        commitBatch(0);
+        storage.scheduler.runForMs(RETENTION_MS / 2);
+        storage.controllerClocks.omitDuration(10 * RETENTION_MS + RETENTION_MS / 2);
+        storage.controllerClocks.setReachable(true);
         storage.scheduler.runForMs(TOLERANCE_MS);
         forceCheckpoint();
-        storage.controllerClocks.setErrorsMs(0, 0, 0);
-        restartStorage();
+
+        assertExpiresAfterRestart(RETENTION_MS / 2 - TOLERANCE_MS);
     }
 
-    /** The local error lasts until the next restart. */
-    private void setAllClockErrors(long errorMs) {
-        storage.process.shiftWallClock(errorMs - localErrorMs);
-        localErrorMs = errorMs;
-        storage.controllerClocks.setErrorsMs(errorMs, errorMs, errorMs);
+    /** The first segment has the write time of a peer that has only recently derived it. */
+    @Test
+    void segmentExpiresWithItsSuccessorDespiteALaterWriteTime() {
+        TestBatch first = commitBatch(0);
+        storage.scheduler.runForMs(TOLERANCE_MS);
+        forceCheckpoint();
+        restartStorage();
+        commitBatch(0);
+        storage.scheduler.runForMs(RETENTION_MS / 2);
+        forceCheckpoint();
+        long startMs = storage.scheduler.getNowMs();
+        restartStorage();
+        replaceBatch(first, storage.clusterClock.estimateWriteTimeMs());
+
+        storage.scheduler.runForMs(RETENTION_MS / 2 + TOLERANCE_MS - (storage.scheduler.getNowMs() - startMs));
+
+        assertThat(log.getStartOffset()).isEqualTo(2);
+    }
+
+    /** Commits a batch, and stores its write time {@code ageMs} later. */
+    private void commitStoredBatch(long ageMs) {
+        commitBatch(0);
+        storage.scheduler.runForMs(ageMs);
+        forceCheckpoint();
+    }
+
+    /** Acts as a peer whose copy has {@code writeTimeMs}. */
+    private void replaceBatch(TestBatch batch, long writeTimeMs) {
+        CompletableFuture<Boolean> replaced = new CompletableFuture<>();
+        RangeWriter writer = log.getRanges().createWriter(batch.baseOffset(), batch.getEndOffset(), WorkClass.BACKFILL);
+        writer.appendData(TestBatch.encodeBatches(List.of(batch)), () -> {});
+        writer.commitRange(new WriteTimes(writeTimeMs, CompactionState.NOT_COMPACTED), replaced::complete);
+        assertThat(storage.scheduler.runUntilComplete(replaced)).isTrue();
     }
 
     /** A checkpoint must list the segment, or recovery rebuilds it from the WAL with a new write time. */
@@ -391,9 +283,11 @@ final class RetentionClockTest {
         log.setConfig(new LogConfig(retentionMs, LogConfig.UNLIMITED, 10_000, Long.MAX_VALUE));
     }
 
-    private void commitBatch(long timestampMs) {
-        TestBatch.createNext(log, 100, timestampMs).appendTo(log);
+    private TestBatch commitBatch(long timestampMs) {
+        TestBatch batch = TestBatch.createNext(log, 100, timestampMs);
+        batch.appendTo(log);
         log.advanceCommittedOffset(log.getEndOffset());
+        return batch;
     }
 
     private void assertExpiresAfter(long durationMs) {

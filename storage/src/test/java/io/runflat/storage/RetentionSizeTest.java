@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.runflat.common.ClusterClock;
+import io.runflat.common.ClusterTime;
 import io.runflat.common.RecordBatches;
 import java.util.ArrayList;
 import java.util.List;
@@ -273,8 +273,7 @@ final class RetentionSizeTest {
         CompletableFuture<Boolean> replaced = new CompletableFuture<>();
         writer.commitRange(
                 new WriteTimes(
-                        ClusterClock.UNKNOWN_TIME_MS,
-                        new CompactionState(cleanOffset, 0, CompactionState.NO_TOMBSTONES)),
+                        ClusterTime.UNKNOWN_MS, new CompactionState(cleanOffset, 0, CompactionState.NO_TOMBSTONES)),
                 replaced::complete);
         assertThat(storage.scheduler.runUntilComplete(replaced)).isTrue();
     }

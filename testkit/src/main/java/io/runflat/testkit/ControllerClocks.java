@@ -1,64 +1,49 @@
 package io.runflat.testkit;
 
-import io.runflat.common.Clock;
 import io.runflat.common.ClusterClock;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
+import io.runflat.common.ClusterTime;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 
-/** Supplies the clock readings of controllers to a test that runs none. */
+/** Supplies the {@link ClusterTime} to a test that runs no controller. Instances that are not changed agree. */
 public final class ControllerClocks {
     private static final long READING_INTERVAL_MS = 200;
 
-    private final List<ClusterClock> localClocks = new ArrayList<>();
-    private long[] errorsMs = {0, 0, 0};
-    private long correctTimeMs;
+    private final RandomGenerator random = new SplittableRandom(0);
 
-    private final class ControllerClock implements Clock {
-        private final int index;
+    /** From the scheduler's time. */
+    private long offsetMs = ClusterTime.createOriginMs(random, ClusterTime.UNKNOWN_MS);
 
-        ControllerClock(int index) {
-            this.index = index;
-        }
+    private boolean reachable = true;
 
-        @Override
-        public long getMonotonicNanos() {
-            return TimeUnit.MILLISECONDS.toNanos(correctTimeMs);
-        }
-
-        @Override
-        public long getWallClockMs() {
-            return correctTimeMs + errorsMs[index];
-        }
+    /** No reading arrives while the controllers are unreachable, or below cluster version 4. */
+    public void setReachable(boolean newReachable) {
+        reachable = newReachable;
     }
 
-    /** The controllers forget the steps of their clocks. */
-    public void restartControllers() {
-        localClocks.clear();
+    /** Omits {@code durationMs} from the time, as a period without an active controller does. */
+    public void omitDuration(long durationMs) {
+        offsetMs -= durationMs;
     }
 
-    /** Sets how far the clock of each reachable controller is ahead. */
-    public void setErrorsMs(long... newErrorsMs) {
-        errorsMs = newErrorsMs.clone();
+    /** Continues on another timeline, as after an accepted loss of metadata. */
+    public void startTimeline() {
+        offsetMs = ClusterTime.createOriginMs(random, offsetMs);
     }
 
     /** Requires that the wall clock of {@code process} is still correct. */
     public ClusterClock startClusterClock(SimulatedProcess process) {
-        ClusterClock clock = new ClusterClock(process, 3);
-        long offsetMs = process.getWallClockMs() - process.getMonotonicMs();
-        Runnable addReadings = () -> {
-            correctTimeMs = process.getMonotonicMs() + offsetMs;
-            for (int index = 0; index < errorsMs.length; index++) {
-                if (index == localClocks.size()) {
-                    localClocks.add(ClusterClock.createLocal(new ControllerClock(index)));
-                }
-                String node = "controller-" + index;
-                clock.addSteps(node, localClocks.get(index).listSteps(), process.getMonotonicNanos());
-                clock.addReading(node, correctTimeMs + errorsMs[index], process.getMonotonicNanos());
+        long schedulerOffsetMs =
+                process.getWallClockMs() - SimulatedProcess.START_WALL_CLOCK_MS - process.getMonotonicMs();
+        ClusterClock clock = new ClusterClock(process, process::getWallClockMs);
+        Runnable sendReading = () -> {
+            if (reachable) {
+                long timeMs = offsetMs + schedulerOffsetMs + process.getMonotonicMs();
+                clock.setTime(new ClusterTime(timeMs, timeMs, process.getMonotonicMs()));
             }
         };
-        addReadings.run();
-        process.createLoop("clock-readings").schedulePeriodic(READING_INTERVAL_MS, addReadings);
+        sendReading.run();
+        process.createLoop("clock-readings").schedulePeriodic(READING_INTERVAL_MS, sendReading);
         return clock;
     }
 }

@@ -1,10 +1,9 @@
 package io.runflat.control.protocol;
 
-import io.runflat.common.ClockStep;
+import io.runflat.common.ClusterTime;
 import io.runflat.common.Endpoint;
 import io.runflat.common.WireTag;
 import io.runflat.common.codec.MessageCodec;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -65,21 +64,19 @@ public record ControllerStatus(
      *
      * @param durationNanos every decision from more than this long before the expiry is within {@code requiredVersion}.
      *     Null from releases up to 0.2.0.
+     * @param clusterTime valid once {@code requiredVersion} is applied. Null until this controller has committed one
      */
     public record Lease(
             long expiryNanos,
             long requiredVersion,
-            @Nullable Long durationNanos) {}
+            @Nullable Long durationNanos,
+            @Nullable ClusterTime clusterTime) {}
 
     /**
-     * The controller's wall clock when it answered the heartbeat with that {@link Heartbeat#sendTimeNanos}.
-     *
-     * @param steps null if the controller has seen none, and from releases up to 0.2.0
+     * The controller's wall clock when it answered the heartbeat with that {@link Heartbeat#sendTimeNanos}. Release
+     * 0.3.0 appends a further component, so none can be added while that release is supported.
      */
-    public record ClockReading(
-            long wallClockMs,
-            long requestTimeNanos,
-            @Nullable List<ClockStep> steps) {}
+    public record ClockReading(long wallClockMs, long requestTimeNanos) {}
 
     public ControllerStatus addLease(Lease newLease) {
         return new ControllerStatus(

@@ -1,8 +1,6 @@
 package io.runflat.control.protocol;
 
-import io.runflat.common.ClockStep;
 import io.runflat.common.codec.MessageCodec;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +14,9 @@ public record PeerProbe(int brokerId, long sendTimeNanos, byte @Nullable [] padd
     public static final MessageCodec<PeerProbe> CODEC = MessageCodec.create(PeerProbe.class);
 
     /**
+     * Release 0.3.0 appends a further component, so none can be added while that release is supported.
+     *
      * @param senderFenced whether the probe's sender is fenced or unknown at the responder's {@code metadataVersion}
-     * @param clockSteps null if the responder knows none, and from releases up to 0.2.0
      */
     public record Response(
             long formationId,
@@ -25,8 +24,7 @@ public record PeerProbe(int brokerId, long sendTimeNanos, byte @Nullable [] padd
             long requestTimeNanos,
             long wallClockMs,
             long metadataVersion,
-            boolean senderFenced,
-            @Nullable List<ClockStep> clockSteps) {
+            boolean senderFenced) {
         public static final MessageCodec<Response> CODEC = MessageCodec.create(Response.class);
     }
 }

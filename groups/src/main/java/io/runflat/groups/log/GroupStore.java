@@ -7,6 +7,7 @@ import io.runflat.groups.log.LogEntry.GroupDeletion;
 import io.runflat.groups.log.LogEntry.Membership;
 import io.runflat.groups.log.LogEntry.OffsetCommit;
 import io.runflat.groups.log.LogEntry.OffsetDeletion;
+import io.runflat.groups.log.LogEntry.RetentionRestart;
 import io.runflat.groups.log.LogEntry.StaticMemberBinding;
 import io.runflat.groups.log.LogEntry.StoredOffset;
 import io.runflat.groups.model.CommittedOffset;
@@ -84,6 +85,7 @@ public final class GroupStore {
                     groups.remove(groupId);
                 }
             }
+            case RetentionRestart restart -> group.restartRetention(restart.timeMs());
             case GroupDeletion _ -> groups.remove(groupId);
         }
     }

@@ -1,5 +1,6 @@
 package io.runflat.groups.log;
 
+import io.runflat.common.ClusterTime;
 import io.runflat.common.PartitionId;
 import io.runflat.common.WireTag;
 import io.runflat.groups.model.CommittedOffset;
@@ -49,7 +50,25 @@ public sealed interface LogEntry {
             List<StoredMember> members,
             long timestampMs,
             @Nullable Long generationStartMs)
-            implements GroupChange {}
+            implements GroupChange {
+        /** The group has never become empty or given up a topic. */
+        public static final long NO_TIMESTAMP = 0;
+
+        /** Replaces a timestamp that is not on the timeline of {@code timeMs} with that time. */
+        public Membership restartRetention(long timeMs) {
+            return timestampMs == NO_TIMESTAMP || ClusterTime.isSameTimeline(timestampMs, timeMs)
+                    ? this
+                    : new Membership(
+                            groupId,
+                            generation,
+                            protocolType,
+                            protocolName,
+                            leaderId,
+                            members,
+                            timeMs,
+                            generationStartMs);
+        }
+    }
 
     /** Gives the stored member with {@code instanceId}, if there is one, a new member ID. */
     @WireTag(2)
@@ -70,6 +89,13 @@ public sealed interface LogEntry {
 
     @WireTag(6)
     record GroupDeletion(String groupId) implements GroupChange {}
+
+    /**
+     * Replaces the group's times that are not on the timeline of {@code timeMs}, and so imply no age, with that time.
+     * Written only with a {@link ClusterTime}, which a cluster with release 0.3.0 does not have.
+     */
+    @WireTag(45)
+    record RetentionRestart(String groupId, long timeMs) implements GroupChange {}
 
     record StoredMember(MemberIdentity identity, MemberProfile profile, byte[] assignment) {}
 

@@ -1,5 +1,6 @@
 package io.runflat.groups.log;
 
+import io.runflat.common.ClusterTime;
 import io.runflat.common.PartitionId;
 import io.runflat.groups.log.LogEntry.Expiration;
 import io.runflat.groups.log.LogEntry.ExpiredOffset;
@@ -35,7 +36,7 @@ public final class StoredGroup {
 
     /** The membership of a group that no member has joined. */
     public static Membership createInitialMembership(String groupId) {
-        return new Membership(groupId, 0, "", "", "", List.of(), 0, null);
+        return new Membership(groupId, 0, "", "", "", List.of(), Membership.NO_TIMESTAMP, null);
     }
 
     public String getId() {
@@ -146,6 +147,14 @@ public final class StoredGroup {
                 removeOffset(expired.partitionId());
             }
         }
+    }
+
+    void restartRetention(long timeMs) {
+        membership = membership.restartRetention(timeMs);
+        offsetSnapshot = null;
+        offsets.replaceAll((partitionId, offset) -> ClusterTime.isSameTimeline(offset.commitTimestampMs(), timeMs)
+                ? offset
+                : new StoredOffset(partitionId, offset.value(), timeMs, offset.retentionMs()));
     }
 
     private void removeOffset(PartitionId partitionId) {

@@ -122,6 +122,11 @@ public final class Group {
         return rebalancer.getRetentionStartMs();
     }
 
+    /** See {@link Membership#restartRetention}. */
+    public void restartRetention(long timeMs) {
+        rebalancer.restartRetention(timeMs);
+    }
+
     public GroupDescription createDescription() {
         boolean stable = getState() == GroupState.STABLE;
         String protocolName = stable ? rebalancer.getProtocolName() : "";

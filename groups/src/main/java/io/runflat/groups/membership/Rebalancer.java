@@ -116,6 +116,11 @@ final class Rebalancer {
         return lastMembership.timestampMs();
     }
 
+    /** See {@link Membership#restartRetention}. */
+    void restartRetention(long timeMs) {
+        lastMembership = lastMembership.restartRetention(timeMs);
+    }
+
     boolean isCurrent(GroupState expectedState, int expectedGeneration) {
         return state == expectedState && generation == expectedGeneration;
     }

@@ -1,6 +1,5 @@
 package io.runflat.replication.compaction;
 
-import io.runflat.common.ClusterClock;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.CleanupPolicy;
@@ -12,9 +11,7 @@ import io.runflat.storage.LogConfig;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what to compact, from the present ranges of one log. */
@@ -40,8 +37,6 @@ final class CompactionPlanner {
     private final double laggingBytes;
     private final long retentionBytes;
     private final boolean isDirectoryFull;
-    private final ClusterClock clock;
-    private final Map<Long, Long> cutoffsByAgeMs = new HashMap<>();
 
     /**
      * The runs of consecutive intact ranges. Keys are applied beyond one only if a peer supplies the offsets in
@@ -58,15 +53,13 @@ final class CompactionPlanner {
     private final long expiredOffset;
 
     /** Adds the present clean offset to {@code history}. */
-    CompactionPlanner(ReplicaState replica, ClusterClock clock, CleanOffsetHistory history) {
+    CompactionPlanner(ReplicaState replica, CleanOffsetHistory history) {
         this.log = replica.getLog();
         this.policy = replica.getTopic().config().getCleanupPolicy();
         this.segmentMs = replica.getTopic().config().segmentMs();
         this.retentionBytes = policy.deletes() ? replica.getTopic().config().retentionBytes() : LogConfig.UNLIMITED;
         this.laggingBytes = getLaggingBytes(replica.getTopic().config());
         this.isDirectoryFull = replica.getDirectory().getHealth() == DirectoryHealth.FULL;
-        this.clock = clock;
-
         this.blockedRanges = isDirectoryFull || !replica.getDirectory().hasSpareSpace()
                 ? log.getRanges().listAbsentRanges().stream()
                         .map(AbsentRange::range)
@@ -226,10 +219,10 @@ final class CompactionPlanner {
      * Returns whether the due pass of {@code replica} cannot wait for the background budget, because of
      * {@code retention.bytes} or a full directory.
      */
-    static boolean isLagging(ReplicaState replica, ClusterClock clock) {
+    static boolean isLagging(ReplicaState replica) {
         return replica.getDirectory().getHealth() == DirectoryHealth.FULL
                 || (replica.getTopic().config().retentionBytes() != LogConfig.UNLIMITED
-                        && new CompactionPlanner(replica, clock, new CleanOffsetHistory()).hasLaggingSection());
+                        && new CompactionPlanner(replica, new CleanOffsetHistory()).hasLaggingSection());
     }
 
     private boolean hasLaggingSection() {
@@ -290,9 +283,7 @@ final class CompactionPlanner {
     }
 
     private boolean isOlderThan(HeldRange held, long ageMs) {
-        return log.getRanges().getMinAgeMs(held.range().endOffset()) > ageMs
-                || (held.times().writeTimeMs() < cutoffsByAgeMs.computeIfAbsent(ageMs, clock::getExpirationCutoffMs)
-                        && !clock.isRetainedBeforeStep(held.times().writeTimeMs(), ageMs));
+        return log.getRanges().getMinAgeMs(held.range().endOffset()) > ageMs;
     }
 
     /** Returns no ranges unless the section begins at the log start. */

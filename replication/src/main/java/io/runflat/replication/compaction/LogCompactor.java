@@ -1,6 +1,5 @@
 package io.runflat.replication.compaction;
 
-import io.runflat.common.ClusterClock;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.protocol.ExpiryRequest;
@@ -24,7 +23,6 @@ final class LogCompactor {
     final ReplicaState replica;
     final RetentionBacklog backlog;
     private final ShardContext shard;
-    private final ClusterClock clock;
     private final Transport transport;
 
     /** Not stored, since a replica cannot know which values its peers served while it was down. */
@@ -60,11 +58,10 @@ final class LogCompactor {
     /** Measurements alternate with other passes, so that neither kind blocks the other. */
     private boolean prefersMeasurement = true;
 
-    LogCompactor(ReplicaState replica, ClusterClock clock, Transport transport) {
+    LogCompactor(ReplicaState replica, Transport transport) {
         this.replica = replica;
         this.backlog = new RetentionBacklog(replica);
         this.shard = replica.getShard();
-        this.clock = clock;
         this.transport = transport;
         this.config = replica.getTopic().config();
     }
@@ -72,7 +69,7 @@ final class LogCompactor {
     long respondToRequest(ExpiryRequest request) {
         updateEpoch();
         requestedOffset = Math.max(requestedOffset, request.expiredOffset());
-        return new CompactionPlanner(replica, clock, history).findExpiredOffset();
+        return new CompactionPlanner(replica, history).findExpiredOffset();
     }
 
     /** Returns the pass that is due, or null. Also queries the peers if tombstones wait for them. */
@@ -84,7 +81,7 @@ final class LogCompactor {
             return null;
         }
         updateEpoch();
-        CompactionPlanner planner = new CompactionPlanner(replica, clock, history);
+        CompactionPlanner planner = new CompactionPlanner(replica, history);
         if (shard.getTimeMs() >= nextQueryMs && planner.planPurge(Long.MAX_VALUE) != null) {
             queryPeers(planner.findExpiredOffset());
         }

@@ -2,6 +2,7 @@ package io.runflat.replication.compaction;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.runflat.common.ClusterTime;
 import io.runflat.common.file.FileSystem;
 import io.runflat.metadata.CleanupPolicy;
 import io.runflat.metadata.TopicConfig;
@@ -31,7 +32,7 @@ final class OutputSegment {
     private final long startOffset;
     private long sizeBytes;
     private long liveBytes;
-    private long writeTimeMs;
+    private long writeTimeMs = ClusterTime.UNKNOWN_MS;
     private long cleanOffset = Long.MAX_VALUE;
     private long purgeOffset;
     private long tombstoneTimeMs = CompactionState.NO_TOMBSTONES;
@@ -51,7 +52,8 @@ final class OutputSegment {
         CompactionState state = input.times().compaction();
         sizeBytes += output.batches().readableBytes();
         liveBytes += output.liveBytes();
-        writeTimeMs = Math.max(writeTimeMs, input.times().writeTimeMs());
+        // The write time of the last offset also bounds those of the others.
+        writeTimeMs = input.times().writeTimeMs();
         cleanOffset = Math.min(cleanOffset, state.cleanOffset());
         purgeOffset = Math.max(purgeOffset, state.purgeOffset());
         if (plan.purgesRange(input)) {

@@ -59,7 +59,7 @@ public final class ShardCompactor {
     /** Called when a replica is opened, and when its topic changes. */
     public void updateReplica(ReplicaState replica) {
         if (replica.getTopic().config().isCompacted()) {
-            logs.computeIfAbsent(replica.getId(), _ -> new LogCompactor(replica, clock, transport))
+            logs.computeIfAbsent(replica.getId(), _ -> new LogCompactor(replica, transport))
                     .updateEpoch();
         } else {
             logs.remove(replica.getId());
@@ -87,7 +87,7 @@ public final class ShardCompactor {
         if (log != null && (dueIds.contains(partitionId) || planPass(log) != null)) {
             dueIds.add(partitionId);
             worker.dueDirectories.put(partitionId, log.replica.getDirectory());
-            if (CompactionPlanner.isLagging(log.replica, clock) && laggingIds.add(partitionId)) {
+            if (CompactionPlanner.isLagging(log.replica) && laggingIds.add(partitionId)) {
                 CodeProbes.recordHit("compaction.lagging");
                 worker.laggingLogCount.incrementAndGet();
             }

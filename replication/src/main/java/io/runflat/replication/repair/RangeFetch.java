@@ -291,9 +291,8 @@ final class RangeFetch {
             remainingPeers.remove();
             return;
         }
-        times = times == null
-                ? new WriteTimes(records.times().writeTimeMs(), compaction)
-                : times.raiseWriteTime(records.times().writeTimeMs());
+        // The write time of the last offset also bounds those of the others.
+        times = new WriteTimes(records.times().writeTimeMs(), times == null ? compaction : times.compaction());
         endOffset = Math.min(endOffset, records.heldEndOffset());
         nextOffset = Math.min(endOffset, records.range().endOffset());
         long expectedEndOffset = nextOffset;

@@ -1,6 +1,5 @@
 package io.runflat.server.metrics;
 
-import io.runflat.common.ClusterClock;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.control.log.MetadataLog;
 import io.runflat.control.protocol.HealthReport;
@@ -8,6 +7,7 @@ import io.runflat.kafka.KafkaServer;
 import io.runflat.kafka.connection.RequestMetrics;
 import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.kafka.memory.ClientMemoryBudget;
+import io.runflat.lifecycle.BrokerLifecycle;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
@@ -45,6 +45,7 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
     @Override
     public void collectMetrics(Scrape scrape) {
         collectRequestMetrics(scrape);
+        collectRetentionMetrics(scrape);
         collectPeerMetrics(scrape);
         config.getDirectories().forEach(path -> collectDirectoryMetrics(scrape, path));
         ClusterImage image = node.getLifecycle().getImage();
@@ -63,14 +64,21 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
                         .map(this::getReplicaState));
     }
 
+    private void collectRetentionMetrics(Scrape scrape) {
+        BrokerLifecycle lifecycle = node.getLifecycle();
+        scrape.addFlag(Metric.RETENTION_PAUSED, !lifecycle.hasLease(), "no_lease");
+        scrape.addFlag(
+                Metric.RETENTION_PAUSED,
+                lifecycle.getImage().overrides().retainsUnassignedLogs(config.getNodeId()),
+                "retained_logs");
+        scrape.addFlag(Metric.RETENTION_PAUSED, lifecycle.getClusterClock().getTime() == null, "no_cluster_time");
+    }
+
     private void collectPeerMetrics(Scrape scrape) {
-        ClusterClock clock = node.getLifecycle().getClusterClock();
-        scrape.addFlag(Metric.CLOCK_CONFIRMED, clock.isConfirmed());
-        clock.getSkewsMs()
-                .forEach((name, skewMs) -> scrape.addValue(
-                        Metric.CLOCK_SKEW_SECONDS,
-                        skewMs / 1e3,
-                        name.equals(ClusterClock.LOCAL_NODE) ? "broker-" + config.getNodeId() : name));
+        node.getLifecycle()
+                .getWallClocks()
+                .getSkewsMs()
+                .forEach((name, skewMs) -> scrape.addValue(Metric.CLOCK_SKEW_SECONDS, skewMs / 1e3, name));
         HealthReport report = node.getLifecycle().getPeerMonitor().createReport();
         scrape.addValue(
                 Metric.SCHEDULING_DELAY_SECONDS, report.schedulingDelay().sustainedMs() / 1e3, "sustained");
@@ -144,6 +152,8 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
                     .forEach((workClass, byteCount) ->
                             scrape.addValue(Metric.DIRECTORY_BACKGROUND_BYTES_TOTAL, byteCount, path, workClass));
         });
+        directory.ifPresent(
+                open -> scrape.addValue(Metric.DIRECTORY_SCRUB_AGE_SECONDS, open.getScrubAgeMs() / 1e3, path));
         scrape.addValue(
                 Metric.DIRECTORY_DAMAGED_REPLICAS,
                 directory.map(open -> open.getDamagedPartitions().size()).orElse(0),

@@ -40,6 +40,7 @@ record EventCounters(Role role) implements MetricSource {
             // Includes a missing file that the log still needs. Index slots are not synced, so their loss is no damage.
             new NamedEvent("storage.segment_corruption", Metric.STORAGE_DAMAGE_TOTAL, "segment_corruption"),
             new NamedEvent("storage.wal_corruption", Metric.STORAGE_DAMAGE_TOTAL, "wal_corruption"),
+            new NamedEvent("storage.wal_file_missing", Metric.STORAGE_DAMAGE_TOTAL, "wal_file_missing"),
             new NamedEvent("storage.synced_data_lost", Metric.STORAGE_DAMAGE_TOTAL, "synced_data_lost"),
             new NamedEvent("storage.segment_missing_at_start", Metric.STORAGE_DAMAGE_TOTAL, "segment_missing_at_start"),
             new NamedEvent("kafka.authorization_denied", Metric.AUTHORIZATION_DENIALS_TOTAL),

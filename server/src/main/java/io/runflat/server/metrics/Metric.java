@@ -90,13 +90,19 @@ enum Metric {
     PRODUCER_LIMIT_REFUSALS_TOTAL(
             BROKER, COUNTER, "Batches of new producers that were refused at their topic's limit of producer IDs."),
     SCRUB_PASSES_TOTAL(BROKER, COUNTER, "Completed passes of the checksum scrub over a shard's logs in one directory."),
+    DIRECTORY_SCRUB_AGE_SECONDS(
+            BROKER, GAUGE, "The time since the last complete scrub pass, or since the broker's start.", "directory"),
     DIRECTORY_DAMAGED_REPLICAS(BROKER, GAUGE, "Replicas with damage that is not repaired.", "directory"),
     DIRECTORY_QUARANTINED_FILES(BROKER, GAUGE, "Files that recovery could not use and has kept.", "directory"),
     ISR_SHRINK_PROPOSALS_TOTAL(
             BROKER, COUNTER, "Proposals of this broker's leaders to remove a lagging or disconnected follower."),
     GROUP_MEMORY_BYTES(BROKER, GAUGE, "Estimated heap of the consumer groups, which `group.memory.bytes` limits."),
     CONTROLLER_CONNECTED(BROKER, GAUGE, "1 if the broker knows the active controller."),
-    CLOCK_CONFIRMED(BROKER, GAUGE, "1 if the broker knows enough clocks of other nodes to delete data by time."),
+    RETENTION_PAUSED(
+            BROKER,
+            GAUGE,
+            "1 if retention waits for `reason`. With `no_lease` or `retained_logs`, the broker deletes nothing. With `no_cluster_time`, ages count from its start.",
+            "reason"),
     CLOCK_SKEW_SECONDS(
             BROKER,
             GAUGE,

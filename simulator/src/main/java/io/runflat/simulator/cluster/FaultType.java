@@ -11,6 +11,7 @@ public enum FaultType {
     LOOP_STALL,
     /** Of any subset of the brokers and controllers. */
     POWER_LOSS,
+    /** Of any subset of the wall clocks, in either direction. It also accompanies a power loss. */
     CLOCK_JUMP,
     CONTROLLER_CRASH,
     CONTROLLER_FAILOVER,

@@ -10,7 +10,7 @@ public enum Scenario {
     MIXED(10),
     /** Like {@link #MIXED}, and franz-go producers restart their sequences without a new producer epoch. */
     SEQUENCE_RESTARTS(1),
-    /** Like {@link #MIXED}, with a short {@code retention.ms}, arbitrary timestamps and one wrong clock. */
+    /** Like {@link #MIXED}, with a short {@code retention.ms}, arbitrary timestamps, clock jumps and power losses. */
     TIME_RETENTION(2),
     /** Like {@link #MIXED}, with restarts and isolation, while the retention limits and the cleanup policy change. */
     RETENTION_CHANGES(2),

@@ -46,6 +46,8 @@ public record SimulationConfig(
         double followUpProbability,
         List<FaultType> faultTypes) {
 
+    private static final List<FaultType> TIME_RETENTION_FAULT_TYPES =
+            List.of(FaultType.CLOCK_JUMP, FaultType.POWER_LOSS);
     private static final List<FaultType> RETENTION_FAULT_TYPES =
             List.of(FaultType.GRACEFUL_RESTART, FaultType.CONTROLLER_ISOLATION, FaultType.PREFERRED_ELECTION);
 
@@ -98,7 +100,7 @@ public record SimulationConfig(
                 random.nextBoolean() ? 0 : random.nextDouble(0.7),
                 Arrays.stream(FaultType.values())
                         .filter(type -> random.nextDouble() < faultProbability
-                                || (scenario == Scenario.TIME_RETENTION && type == FaultType.CLOCK_JUMP)
+                                || (scenario == Scenario.TIME_RETENTION && TIME_RETENTION_FAULT_TYPES.contains(type))
                                 || (scenario == Scenario.RETENTION_CHANGES && RETENTION_FAULT_TYPES.contains(type))
                                 || (hasPermanentLoss && REPLICA_CHANGE_FAULT_TYPES.contains(type)))
                         .filter(type -> !hasPermanentLoss || !DATA_LOSS_FAULT_TYPES.contains(type))

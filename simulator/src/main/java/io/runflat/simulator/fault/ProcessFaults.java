@@ -1,5 +1,7 @@
 package io.runflat.simulator.fault;
 
+import io.runflat.common.CodeProbes;
+import io.runflat.simulator.cluster.FaultType;
 import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
@@ -15,21 +17,18 @@ import org.slf4j.LoggerFactory;
 /** Crashes, power loss, pauses and clock jumps. */
 final class ProcessFaults {
     private static final Logger LOG = LoggerFactory.getLogger(ProcessFaults.class);
-    private static final int MAX_CLOCK_OFFSET_MS = 3_600_000;
 
-    /** Beyond the expiration time of producers, which several wrong clocks could shorten. */
-    private static final int MAX_SINGLE_CLOCK_OFFSET_MS = 4 * 24 * 3_600_000;
+    /** Beyond the retention of committed offsets and the expiration time of producers. */
+    private static final int MAX_CLOCK_OFFSET_MS = 20 * 24 * 3_600_000;
 
     private final SimulatedCluster cluster;
     private final FaultTimer timer;
     private final RandomGenerator random;
-    private final SimulatedMachine wrongClockMachine;
 
     ProcessFaults(SimulatedCluster cluster, FaultTimer timer) {
         this.cluster = cluster;
         this.timer = timer;
         this.random = cluster.getScheduler().createRandom();
-        this.wrongClockMachine = Randomness.pickElement(random, cluster.getMachines());
     }
 
     void crashBroker() {
@@ -60,14 +59,22 @@ final class ProcessFaults {
     void cutPower() {
         List<SimulatedMachine> machines = cluster.getMachines();
         int count = random.nextInt(3) == 0 ? machines.size() : Randomness.drawLogUniform(random, 1, machines.size());
-        for (SimulatedMachine machine : Randomness.pickElements(random, machines, count)) {
-            machine.terminateProcess(Termination.POWER_LOSS, timer.drawDurationMs());
-        }
+        cutPower(Randomness.pickElements(random, machines, count));
     }
 
     void cutAllPower() {
-        cluster.getMachines()
-                .forEach(machine -> machine.terminateProcess(Termination.POWER_LOSS, timer.drawDurationMs()));
+        cutPower(cluster.getMachines());
+    }
+
+    /** If the run has clock jumps, machines may boot with another time, which no running process has observed. */
+    private void cutPower(List<SimulatedMachine> machines) {
+        machines.forEach(machine -> machine.terminateProcess(Termination.POWER_LOSS, timer.drawDurationMs()));
+        if (cluster.getConfig().faultTypes().contains(FaultType.CLOCK_JUMP) && random.nextInt(4) != 0) {
+            if (machines.size() == cluster.getMachines().size()) {
+                CodeProbes.recordHit("fault.clock_jump_in_full_outage");
+            }
+            jumpClocks(machines);
+        }
     }
 
     void pauseProcess() {
@@ -92,15 +99,23 @@ final class ProcessFaults {
         });
     }
 
-    /** Retention by time is promised with one wrong clock, so such a run moves the same machine's clock each time. */
-    void jumpClock() {
-        SimulatedMachine machine = cluster.getConfig().retentionMs() < 0
-                ? Randomness.pickElement(random, cluster.getMachines())
-                : wrongClockMachine;
-        int maxOffsetMs = cluster.getConfig().retentionMs() < 0 ? MAX_CLOCK_OFFSET_MS : MAX_SINGLE_CLOCK_OFFSET_MS;
-        long offsetMs = Randomness.drawLogUniform(random, 1, maxOffsetMs) * (random.nextBoolean() ? 1L : -1L);
-        LOG.info("The wall clock of {} is off by {} ms", machine, offsetMs);
-        machine.setWallClockOffsetMs(offsetMs);
+    void jumpClocks() {
+        jumpClocks(cluster.getMachines());
+    }
+
+    /** Sets all or some clocks of {@code machines} to one new time, as a common time source does. */
+    private void jumpClocks(List<SimulatedMachine> machines) {
+        int count = random.nextBoolean() ? machines.size() : random.nextInt(1, machines.size() + 1);
+        long magnitudeMs = switch (random.nextInt(4)) {
+            case 0 -> 0;
+            case 1 -> random.nextInt(MAX_CLOCK_OFFSET_MS);
+            default -> Randomness.drawLogUniform(random, 1, MAX_CLOCK_OFFSET_MS);
+        };
+        long offsetMs = random.nextBoolean() ? magnitudeMs : -magnitudeMs;
+        for (SimulatedMachine machine : Randomness.pickElements(random, machines, count)) {
+            LOG.info("The wall clock of {} is off by {} ms", machine, offsetMs);
+            machine.setWallClockOffsetMs(offsetMs);
+        }
     }
 
     /** The stall leaves entries uncommitted, so that the election has something to lose. */

@@ -153,7 +153,7 @@ public final class SimulatedFaultInjector {
             case PAUSE -> processFaults.pauseProcess();
             case POWER_LOSS -> processFaults.cutPower();
             case LOOP_STALL -> processFaults.stallLoop();
-            case CLOCK_JUMP -> processFaults.jumpClock();
+            case CLOCK_JUMP -> processFaults.jumpClocks();
             case CONTROLLER_CRASH -> processFaults.crashController();
             case CONTROLLER_FAILOVER -> processFaults.failOverController();
             case NETWORK_PARTITION -> networkFaults.partitionNodes();

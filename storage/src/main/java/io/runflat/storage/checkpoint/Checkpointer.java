@@ -74,11 +74,6 @@ public final class Checkpointer {
     }
 
     public void startCheckpointIfNeeded() throws IOException {
-        if (attempt == null) {
-            for (ShardLogStore store : stores) {
-                requested |= store.takeCheckpointRequest();
-            }
-        }
         if (attempt == null
                 && (requested
                         || services.walWriter().getWrittenEntryBytes() - coveredEntryBytes

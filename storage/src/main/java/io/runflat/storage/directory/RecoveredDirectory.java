@@ -22,6 +22,7 @@ import io.runflat.storage.wal.SharedFilePreparer;
 import io.runflat.storage.wal.SharedFileRange;
 import io.runflat.storage.wal.WalCursor;
 import io.runflat.storage.wal.WalFile;
+import io.runflat.storage.wal.WalFileChecker;
 import io.runflat.storage.wal.WalFilePreparer;
 import io.runflat.storage.wal.WalScrubber;
 import java.io.IOException;
@@ -55,6 +56,7 @@ final class RecoveredDirectory implements DataDirectory {
     private final SharedFilePreparer sharedFilePreparer;
     private final SegmentCopier segmentCopier;
     private final WalScrubber walScrubber;
+    private final WalFileChecker walFileChecker;
     private volatile Identity identity;
     private volatile List<Integer> knownBrokerIds;
     private volatile boolean started;
@@ -90,6 +92,8 @@ final class RecoveredDirectory implements DataDirectory {
                 new WalFilePreparer(context, services.walFiles(), identity.walSalt(), this::recordNewWalFile);
         this.sharedFilePreparer =
                 new SharedFilePreparer(context, services.walFiles(), identity.walSalt(), this::recordSharedEndIndex);
+        this.walFileChecker =
+                new WalFileChecker(context, services.walFiles(), sharedFilePreparer, this::recordWalFileCount);
         this.segmentCopier = new SegmentCopier(context, services.segmentFiles(), services.segmentWriter());
         this.walScrubber = new WalScrubber(
                 context,
@@ -147,6 +151,11 @@ final class RecoveredDirectory implements DataDirectory {
     @Override
     public long getPinnedBytes() {
         return monitor.getPinnedBytes();
+    }
+
+    @Override
+    public long getScrubAgeMs() {
+        return stores.stream().mapToLong(ShardLogStore::getScrubAgeMs).max().orElseThrow();
     }
 
     @Override
@@ -280,6 +289,7 @@ final class RecoveredDirectory implements DataDirectory {
         scrubWalIfDue();
         rewriteRecoveryFilesIfDue();
         writeKnownBrokerIds();
+        walFileChecker.replaceUnusedFiles();
     }
 
     /** Precedes the periodic checkpoint, which would hide that the disk has corrupted a frame. */
@@ -295,14 +305,15 @@ final class RecoveredDirectory implements DataDirectory {
     }
 
     /**
-     * Only recovery reads the identity and the checkpoint, so their corruption would stay latent until a restart. A new
-     * checkpoint comes from memory, and recovery needs no frame before it.
+     * Only recovery reads the identity and the checkpoint, and counts the WAL files, so damage would stay latent until
+     * a restart. A new checkpoint comes from memory, and recovery needs no frame before it.
      */
     private void rewriteRecoveryFilesIfDue() throws IOException {
         long nowMs = context.clock().getMonotonicMs();
         if (nowMs - lastRewriteMs >= context.config().scrub().intervalMs() && getHealth() == DirectoryHealth.HEALTHY) {
             lastRewriteMs = nowMs;
             hasStartedWalScrub = false;
+            walFileChecker.checkFiles();
             checkpointer.requestCheckpoint();
             identity.writeIdentity(context);
         }
@@ -354,6 +365,10 @@ final class RecoveredDirectory implements DataDirectory {
 
     private void recordNewWalFile() throws IOException {
         replaceIdentity(identity.withWalFileCount(services.walFiles().getFileCount() + 1));
+    }
+
+    private void recordWalFileCount() throws IOException {
+        replaceIdentity(identity.withWalFileCount(services.walFiles().getFileCount()));
     }
 
     private void recordSharedEndIndex(int endIndex) throws IOException {

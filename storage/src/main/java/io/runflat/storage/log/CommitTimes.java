@@ -1,20 +1,19 @@
 package io.runflat.storage.log;
 
-import io.runflat.common.Clock;
-import io.runflat.common.ClusterClock;
+import io.runflat.common.ClusterTime;
 import io.runflat.storage.segment.Extent;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Bounds the commit times of one log's extents by the monotonic clock, and derives their stored write times. A stored
- * write time is never lowered, because the clock that contradicts it may be the wrong one. Owned by the shard's event
- * loop.
+ * Bounds the ages of one log's extents: by the monotonic clock since this process has known them, and by their stored
+ * write times, which it derives from that clock. Owned by the shard's event loop.
  */
 final class CommitTimes {
     private final LogState state;
-    private final Clock clock;
+    private final ShardResources shard;
 
     /** All offsets below a key were committed by its monotonic time. */
     private NavigableMap<Long, Long> timesByEndOffset = new TreeMap<>();
@@ -23,13 +22,13 @@ final class CommitTimes {
     private long lastCommitMs;
     private int generation;
 
-    CommitTimes(LogState state, Clock clock) {
+    CommitTimes(LogState state, ShardResources shard) {
         this.state = state;
-        this.clock = clock;
+        this.shard = shard;
     }
 
-    /** Records the new commits, and sets the write times that a flush has left unknown. */
-    void stampExtents(RetentionTimes times) {
+    /** Records the new commits, and sets the write times that are unknown or of another timeline. */
+    void stampExtents() {
         if (generation != state.getGeneration()) {
             generation = state.getGeneration();
             timesByEndOffset.clear();
@@ -37,7 +36,7 @@ final class CommitTimes {
         }
         if (committedOffset != state.tail.getCommittedOffset()) {
             committedOffset = state.tail.getCommittedOffset();
-            lastCommitMs = clock.getMonotonicMs();
+            lastCommitMs = shard.loop.getClock().getMonotonicMs();
         }
         if (timesByEndOffset.ceilingKey(state.extents.findLastEnd(Long.MAX_VALUE)) == null) {
             NavigableMap<Long, Long> updated = new TreeMap<>();
@@ -47,26 +46,50 @@ final class CommitTimes {
             }
             timesByEndOffset = updated;
         }
-        if (times.isConfirmed()) {
-            state.extents.replaceWriteTimes(extent -> extent.segment().writeTimeMs() == ClusterClock.UNKNOWN_TIME_MS
-                    ? times.getWriteTimeMs() - getMinAgeMs(extent.endOffset(), times.getMonotonicMs())
-                    : extent.segment().writeTimeMs());
+        ClusterTime time = shard.getClusterTime();
+        if (time != null) {
+            updateWriteTimes(time);
         }
     }
 
-    /** See {@link ClusterClock#getTotalStepMs}. */
-    void raiseWriteTimes(long stepMs) {
-        state.extents.replaceWriteTimes(
-                extent -> Math.min(extent.segment().writeTimeMs(), ClusterClock.UNKNOWN_TIME_MS - stepMs) + stepMs);
+    /** Commits are in offset order, so the write time of an extent also bounds those of its predecessors. */
+    private void updateWriteTimes(ClusterTime time) {
+        Map<Long, Long> changesByEndOffset = new HashMap<>();
+        long boundMs = ClusterTime.UNKNOWN_MS;
+        for (Extent extent : state.extents.getExtents().reversed()) {
+            long storedMs = extent.segment().writeTimeMs();
+            boundMs = Math.min(boundMs, time.isOnTimeline(storedMs) ? storedMs : deriveWriteTimeMs(extent, time));
+            if (boundMs != storedMs) {
+                changesByEndOffset.put(extent.endOffset(), boundMs);
+            }
+        }
+        if (!changesByEndOffset.isEmpty()) {
+            state.extents.replaceWriteTimes(extent -> changesByEndOffset.getOrDefault(
+                    extent.endOffset(), extent.segment().writeTimeMs()));
+        }
+    }
+
+    /**
+     * Waits for a reading from after the commit. An extrapolated one would be too low after a suspension of the
+     * machine, which the monotonic clock omits, and too high after an outage of the controllers.
+     */
+    private long deriveWriteTimeMs(Extent extent, ClusterTime time) {
+        Map.Entry<Long, Long> known = timesByEndOffset.ceilingEntry(extent.endOffset());
+        return known != null && known.getValue() < time.requestTimeMs()
+                ? time.toWriteTimeMs(known.getValue())
+                : ClusterTime.UNKNOWN_MS;
     }
 
     /** Returns a lower bound of the time since the offsets below {@code endOffset} were committed. */
     long getMinAgeMs(long endOffset) {
-        return getMinAgeMs(endOffset, clock.getMonotonicMs());
-    }
-
-    private long getMinAgeMs(long endOffset, long nowMs) {
         Map.Entry<Long, Long> known = timesByEndOffset.ceilingEntry(endOffset);
-        return known == null || generation != state.getGeneration() ? 0 : nowMs - known.getValue();
+        long localAgeMs = known == null || generation != state.getGeneration()
+                ? 0
+                : shard.loop.getClock().getMonotonicMs() - known.getValue();
+        ClusterTime time = shard.getClusterTime();
+        Extent extent = state.extents.findExtent(endOffset - 1);
+        return time == null || extent == null
+                ? localAgeMs
+                : Math.max(localAgeMs, time.getMinAgeMs(extent.segment().writeTimeMs()));
     }
 }

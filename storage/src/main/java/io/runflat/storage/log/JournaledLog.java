@@ -36,7 +36,7 @@ final class JournaledLog {
     JournaledLog(ShardResources shard, LogState state, Consumer<JournaledLog> onIntegrityChange) {
         this.shard = shard;
         this.state = state;
-        this.commitTimes = new CommitTimes(state, shard.loop.getClock());
+        this.commitTimes = new CommitTimes(state, shard);
         this.onIntegrityChange = onIntegrityChange;
         this.journal = new LogJournal(
                 state, shard.submitter, shard.memory, () -> notifyListener(PartitionLog.Listener::onDurableAdvanced));

@@ -25,8 +25,8 @@ final class LagWindow {
     /**
      * Samples the log end, and returns the offset from which all records are younger than the positive {@code lagMs}.
      */
-    long advanceStartOffset(RetentionTimes times, long lagMs) {
-        long nowMs = times.getMonotonicMs();
+    long advanceStartOffset(long lagMs) {
+        long nowMs = log.shard.loop.getClock().getMonotonicMs();
         if (samples.isEmpty() || nowMs - samples.getLast().monotonicMs() > lagMs / MAX_SAMPLE_COUNT) {
             samples.addLast(new Sample(nowMs, log.state.tail.getEndOffset()));
         }
@@ -35,7 +35,7 @@ final class LagWindow {
         if (!samplesCoverLag) {
             // Before the first sample, a record is younger than the last record of the preceding extent.
             for (Extent extent : log.state.extents.getExtents().reversed()) {
-                if (!isLastRecordYounger(extent, times, lagMs)) {
+                if (!extent.isHeld() || log.commitTimes.getMinAgeMs(extent.endOffset()) >= lagMs) {
                     break;
                 }
                 startOffset = Math.min(startOffset, extent.endOffset());
@@ -43,12 +43,5 @@ final class LagWindow {
         }
         // A follower may append records long after their commit, so only a leader's own epoch has accurate times.
         return Math.max(startOffset, log.state.epochs.findEpochStartOffset(log.state.epochs.getEndEpoch()));
-    }
-
-    private boolean isLastRecordYounger(Extent extent, RetentionTimes times, long lagMs) {
-        return extent.isHeld()
-                && times.isConfirmed()
-                && log.commitTimes.getMinAgeMs(extent.endOffset()) < lagMs
-                && times.getWriteTimeMs() - extent.segment().writeTimeMs() < lagMs;
     }
 }

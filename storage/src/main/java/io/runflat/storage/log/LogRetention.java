@@ -2,7 +2,6 @@ package io.runflat.storage.log;
 
 import io.runflat.storage.LogConfig;
 import io.runflat.storage.segment.Extent;
-import io.runflat.storage.segment.Segment;
 
 /**
  * Finds the offsets of one log that exceed its retention limits. Sizes and ages are lower bounds that hold on every
@@ -23,30 +22,26 @@ final class LogRetention {
         this.state = log.state;
     }
 
-    void checkRetention(RetentionTimes times) {
-        log.commitTimes.stampExtents(times);
+    void checkRetention() {
+        log.commitTimes.stampExtents();
         sizes.removeOutdatedMeasurements();
-        long endOffset = Math.max(findEndByTime(times), findEndBySize(times));
+        long endOffset = Math.max(findEndByTime(), findEndBySize());
         if (endOffset > state.getStartOffset()) {
             log.reportExpiry(endOffset);
         }
     }
 
-    /** Commits are in offset order. So an extent without a usable write time expires with any later one. */
-    private long findEndByTime(RetentionTimes times) {
+    private long findEndByTime() {
         long retentionMs = log.getConfig().retentionMs();
         long endOffset = 0;
-        if (retentionMs == LogConfig.UNLIMITED || !times.isConfirmed()) {
+        if (retentionMs == LogConfig.UNLIMITED) {
             return endOffset;
         }
         for (Extent extent : state.extents.getExtents()) {
-            Segment segment = extent.segment();
-            if (log.commitTimes.getMinAgeMs(extent.endOffset()) > retentionMs
-                    || times.isExpired(segment, retentionMs)) {
-                endOffset = extent.endOffset();
-            } else if (extent.isHeld() && segment.writeTimeMs() <= times.getWriteTimeMs()) {
+            if (log.commitTimes.getMinAgeMs(extent.endOffset()) <= retentionMs) {
                 break;
             }
+            endOffset = extent.endOffset();
         }
         return endOffset;
     }
@@ -55,14 +50,14 @@ final class LogRetention {
      * Returns the end of the last extent that is followed by {@code retention.bytes}. The sum omits uncommitted
      * batches, absent extents, and the extents that a peer or a due pass may compact further.
      */
-    private long findEndBySize(RetentionTimes times) {
+    private long findEndBySize() {
         LogConfig config = log.getConfig();
         if (config.retentionBytes() == LogConfig.UNLIMITED) {
             return 0;
         }
         // The sums are not added, because a peer may have applied the uncompacted keys to the clean extents.
         long cleanBytes = 0;
-        long uncompactedStartOffset = findCountedStartOffset(times);
+        long uncompactedStartOffset = findCountedStartOffset();
         long uncompactedBytes = state.measureUnflushedBytes(
                 Math.max(uncompactedStartOffset, state.extents.findLastEnd(Long.MAX_VALUE)),
                 state.tail.getCommittedOffset());
@@ -87,13 +82,13 @@ final class LogRetention {
     }
 
     /** Returns the offset from which no replica may compact the log yet. */
-    private long findCountedStartOffset(RetentionTimes times) {
+    private long findCountedStartOffset() {
         LogConfig config = log.getConfig();
         if (!config.isCompacted()) {
             return 0;
         }
         return config.minCompactionLagMs() > 0
-                ? lagWindow.advanceStartOffset(times, config.minCompactionLagMs())
+                ? lagWindow.advanceStartOffset(config.minCompactionLagMs())
                 : state.tail.getEndOffset();
     }
 }

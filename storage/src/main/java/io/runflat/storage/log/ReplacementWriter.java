@@ -145,13 +145,12 @@ final class ReplacementWriter implements RangeWriter {
         return !aborted && !log.isClosed() && generation == state.getGeneration();
     }
 
+    /** The write time of the last offset also bounds those of the others. */
     private WriteTimes findReplacedTimes() {
-        return state.extents.listExtents(segment.baseOffset(), segment.endOffset()).stream()
-                .filter(Extent::isHeld)
-                .map(extent -> extent.segment().writeTimeMs())
-                .max(Long::compare)
-                .map(timeMs -> new WriteTimes(timeMs, CompactionState.NOT_COMPACTED))
-                .orElse(WriteTimes.UNKNOWN);
+        Extent last = state.extents.findExtent(segment.endOffset() - 1);
+        return last != null && last.isHeld()
+                ? new WriteTimes(last.segment().writeTimeMs(), CompactionState.NOT_COMPACTED)
+                : WriteTimes.UNKNOWN;
     }
 
     private void submitOperation(Runnable operation) {

@@ -83,8 +83,8 @@ final class ScrubPacer {
         if (config.retentionBytes() == LogConfig.UNLIMITED || extents.getHeldBytes() <= config.retentionBytes()) {
             return retentionMs;
         }
-        long ageMs = shard.loop.getClock().getWallClockMs()
-                - extents.getExtents().getFirst().segment().writeTimeMs();
+        long ageMs =
+                log.core.commitTimes.getMinAgeMs(extents.getExtents().getFirst().endOffset());
         return ageMs > 0 ? Math.min(retentionMs, ageMs) : retentionMs;
     }
 }

@@ -40,6 +40,7 @@ final class Scrubber {
     private long nextPassMs = Long.MIN_VALUE;
     private long highestSequence;
     private long passCount;
+    private volatile long lastPassEndMs;
 
     /** {@code logs} is a live view. */
     Scrubber(ShardResources shard, Collection<WalBackedLog> logs) {
@@ -47,10 +48,16 @@ final class Scrubber {
         this.logs = logs;
         this.status = shard.services.context().status();
         this.pacer = new ScrubPacer(shard, logs);
+        this.lastPassEndMs = shard.getTickTimeMs();
     }
 
     long getPassCount() {
         return passCount;
+    }
+
+    /** On the monotonic clock. Before the first pass has ended, returns the time of the construction. Thread-safe. */
+    long getLastPassEndMs() {
+        return lastPassEndMs;
     }
 
     /** Damage is rarely confined to one range, so {@code log} is next, and a pass that is not running starts now. */
@@ -101,6 +108,7 @@ final class Scrubber {
                 CodeProbes.recordHit("storage.scrub_pass");
                 passRunning = false;
                 passCount++;
+                lastPassEndMs = shard.getTickTimeMs();
             }
         }
     }

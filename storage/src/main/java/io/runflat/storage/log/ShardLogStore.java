@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,14 +46,9 @@ public final class ShardLogStore implements LogStore {
     private final DelayProbe delayProbe;
     private final Map<PartitionId, WalBackedLog> logs = new LinkedHashMap<>();
 
-    /** Never has a quorum until {@link #setClusterClock} replaces it. */
-    private volatile ClusterClock clusterClock;
-
     private final SlicedWork retentionChecks;
-    private final AtomicBoolean checkpointRequested = new AtomicBoolean();
     private long lastRetentionMs;
     private int recheckIndex;
-    private long appliedClockStepMs;
 
     private volatile long backlogBytes;
     private volatile long walBacklogBytes;
@@ -76,7 +70,6 @@ public final class ShardLogStore implements LogStore {
 
         this.retentionChecks = new SlicedWork(loop, 1, () -> {});
         this.lastRetentionMs = shard.getTickTimeMs();
-        this.clusterClock = new ClusterClock(loop.getClock(), Integer.MAX_VALUE);
         this.backlogBytes = memory.getFlushableBytes();
         this.scrubber = new Scrubber(shard, logs.values());
         damagePublisher.publishDamage(
@@ -112,7 +105,7 @@ public final class ShardLogStore implements LogStore {
 
     @Override
     public void setClusterClock(ClusterClock clock) {
-        clusterClock = clock;
+        shard.setClusterClock(clock);
     }
 
     @Override
@@ -173,6 +166,11 @@ public final class ShardLogStore implements LogStore {
         return scrubber.getPassCount();
     }
 
+    /** The time since the last scrub pass ended, or since this store was opened. Thread-safe. */
+    public long getScrubAgeMs() {
+        return loop.getClock().getMonotonicMs() - scrubber.getLastPassEndMs();
+    }
+
     /** As of the last tick. Thread-safe. */
     public List<PartitionId> getDamagedPartitions() {
         return damagePublisher.getDamagedPartitions();
@@ -191,11 +189,6 @@ public final class ShardLogStore implements LogStore {
     /** The data that waited for the WAL at the last tick. Thread-safe. */
     public long getWalBacklogBytes() {
         return walBacklogBytes;
-    }
-
-    /** Returns whether the write times were raised since the last call. Only a checkpoint stores them. Thread-safe. */
-    public boolean takeCheckpointRequest() {
-        return checkpointRequested.getAndSet(false);
     }
 
     /** Thread-safe. */
@@ -271,26 +264,15 @@ public final class ShardLogStore implements LogStore {
     }
 
     private void applyRetention(List<WalBackedLog> slice) {
-        RetentionTimes times = new RetentionTimes(clusterClock, loop.getClock().getMonotonicMs());
         for (WalBackedLog log : slice) {
             if (!log.core.isClosed() && !status.isStopped()) {
-                log.retention.checkRetention(times);
+                log.retention.checkRetention();
                 flusher.flushIfOld(log.core, shard.getTickTimeMs());
             }
         }
     }
 
-    private void applyClockStep() {
-        long stepMs = clusterClock.getTotalStepMs() - appliedClockStepMs;
-        if (stepMs > 0) {
-            appliedClockStepMs += stepMs;
-            logs.values().forEach(log -> log.core.commitTimes.raiseWriteTimes(stepMs));
-            checkpointRequested.set(true);
-        }
-    }
-
     private void applyRetention() {
-        applyClockStep();
         if (retentionChecks.isIdle()) {
             List<WalBackedLog> allLogs = List.copyOf(logs.values());
             for (int start = 0; start < allLogs.size(); start += RETENTION_SLICE_LOG_COUNT) {

@@ -1,5 +1,7 @@
 package io.runflat.storage.log;
 
+import io.runflat.common.ClusterClock;
+import io.runflat.common.ClusterTime;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.storage.StorageConfig;
@@ -9,6 +11,7 @@ import io.runflat.storage.wal.WalSubmitter;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** What the logs of one shard share. Owned by the shard's event loop. */
 final class ShardResources {
@@ -22,6 +25,7 @@ final class ShardResources {
     /** Segments whose removal is not yet durable, in WAL order. */
     private final Queue<List<Segment>> pendingDeletions = new ArrayDeque<>();
 
+    private volatile @Nullable ClusterClock clusterClock;
     private long tickTimeMs;
 
     ShardResources(DirectoryServices services, EventLoop loop, ShardMemory memory) {
@@ -32,6 +36,18 @@ final class ShardResources {
         this.submitter = new WalSubmitter(loop, services.walWriter());
         updateTickTime();
         this.producerExpirer = new ProducerExpirer(config, services.producerQuota(), tickTimeMs);
+    }
+
+    /** Thread-safe. */
+    void setClusterClock(ClusterClock clock) {
+        clusterClock = clock;
+    }
+
+    /** Returns null before the first reading. */
+    @Nullable
+    ClusterTime getClusterTime() {
+        ClusterClock clock = clusterClock;
+        return clock == null ? null : clock.getTime();
     }
 
     /** The monotonic time of the last tick, which saves a clock call per batch. */

@@ -3,7 +3,7 @@ package io.runflat.storage.segment;
 import static io.runflat.common.Checks.checkFormat;
 
 import io.netty.buffer.ByteBuf;
-import io.runflat.common.ClusterClock;
+import io.runflat.common.ClusterTime;
 import io.runflat.common.PartitionId;
 import io.runflat.storage.CompactionState;
 import io.runflat.storage.OffsetRange;
@@ -23,7 +23,7 @@ import java.util.OptionalLong;
  * @param endPosition the file position after the last batch, or 0 if there is no file
  * @param batchBytes the size of the batches, including the referenced ones and before compression
  * @param createdMs the local wall-clock time of the first write, which only decides when the next segment starts
- * @param writeTimeMs an upper bound, by the {@link ClusterClock}, of the time at which the last batch was committed
+ * @param writeTimeMs an upper bound, by the {@link ClusterTime}, of the time at which the last batch was committed
  * @param firstSharedIndex the oldest shared file that a reference names, if {@code sharedBytes} is positive
  * @param sharedBytes the size of the batches in shared files, each rounded up to a block
  * @param hasTrailers whether a {@link Trailer} follows each plain batch and compressed block, as from format version 3
@@ -73,7 +73,7 @@ public record Segment(
                 0,
                 1,
                 0,
-                ClusterClock.UNKNOWN_TIME_MS,
+                ClusterTime.UNKNOWN_MS,
                 CompactionState.NOT_COMPACTED,
                 0,
                 0,
@@ -159,14 +159,6 @@ public record Segment(
                 firstSharedIndex,
                 sharedBytes,
                 hasTrailers);
-    }
-
-    /**
-     * Returns the time from which retention counts. A later record timestamp counts once it has passed, because format
-     * version 1 took the write time from the local clock, which may have been behind.
-     */
-    public long getRetentionStartMs(long nowMs) {
-        return maxTimestampMs <= nowMs ? Math.max(writeTimeMs, maxTimestampMs) : writeTimeMs;
     }
 
     /** The file name without suffix. */

@@ -2,7 +2,7 @@ package io.runflat.storage.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.runflat.common.ClusterClock;
+import io.runflat.common.ClusterTime;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.file.BlockWriter;
@@ -120,7 +120,7 @@ final class SegmentAppend {
                 maxBatchBytes,
                 segment.indexIntervalBytes(),
                 segment.createdMs(),
-                ClusterClock.UNKNOWN_TIME_MS,
+                ClusterTime.UNKNOWN_MS,
                 segment.compaction(),
                 firstSharedIndex,
                 sharedBytes,

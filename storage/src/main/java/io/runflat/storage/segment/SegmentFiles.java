@@ -1,6 +1,6 @@
 package io.runflat.storage.segment;
 
-import io.runflat.common.ClusterClock;
+import io.runflat.common.ClusterTime;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
 import io.runflat.common.file.DiskFullException;
@@ -87,7 +87,7 @@ public final class SegmentFiles {
                 0,
                 intervalBytes,
                 nowMs,
-                ClusterClock.UNKNOWN_TIME_MS,
+                ClusterTime.UNKNOWN_MS,
                 CompactionState.NOT_COMPACTED,
                 0,
                 0,

@@ -54,10 +54,29 @@ public final class SharedFilePreparer {
         unpublishedFiles = List.of();
     }
 
+    /** Returns false if {@code file} is not spare. The writer uses shared files in order, so it gets none meanwhile. */
+    boolean recreateIfSpare(WalFile file) throws IOException {
+        List<WalFile> spareFiles = pool.removeSpareFilesIncluding(file);
+        if (spareFiles.isEmpty()) {
+            return false;
+        }
+        try {
+            writeFiles(List.of(file));
+        } finally {
+            pool.addSharedFiles(spareFiles);
+        }
+        return true;
+    }
+
     private List<WalFile> createFiles(int firstIndex, int fileCount) throws IOException {
         List<WalFile> files = IntStream.range(firstIndex, firstIndex + fileCount)
                 .mapToObj(index -> new WalFile(index, context.config().wal().fileBytes(), true))
                 .toList();
+        writeFiles(files);
+        return files;
+    }
+
+    private void writeFiles(List<WalFile> files) throws IOException {
         for (WalFile file : files) {
             fileSystem.deleteIfExists(getPath(file));
             try (FileHandle handle = fileSystem.openFile(getPath(file), OpenMode.DIRECT_WRITE)) {
@@ -73,7 +92,6 @@ public final class SharedFilePreparer {
             context.background().getLoop().recordProgress();
         }
         fileSystem.syncDirectory(context.path().resolve(WalFile.SHARED_DIRECTORY_NAME));
-        return files;
     }
 
     private Path getPath(WalFile file) {

@@ -68,6 +68,28 @@ public final class WalFilePool {
         return files.get(files.indexOf(file) + 1);
     }
 
+    /** Returns the live, free and spare files. */
+    synchronized List<WalFile> listFiles() {
+        return Stream.of(liveFiles, freeFiles, spareSharedFiles)
+                .flatMap(Deque::stream)
+                .toList();
+    }
+
+    /** Returns false if {@code file} is not free. */
+    synchronized boolean removeFreeFile(WalFile file) {
+        return freeFiles.remove(file);
+    }
+
+    /** Removes and returns all spare files if {@code file} is among them. {@link #addSharedFiles} must follow. */
+    synchronized List<WalFile> removeSpareFilesIncluding(WalFile file) {
+        if (!spareSharedFiles.contains(file)) {
+            return List.of();
+        }
+        List<WalFile> files = List.copyOf(spareSharedFiles);
+        spareSharedFiles.clear();
+        return files;
+    }
+
     /** The live share of the normal file count, which may exceed 1. */
     public synchronized double getLiveFraction() {
         return (double) liveFiles.size() / normalFileCount;
