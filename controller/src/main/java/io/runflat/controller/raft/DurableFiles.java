@@ -16,6 +16,7 @@ import java.util.zip.CRC32C;
 final class DurableFiles {
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_SIZE = 2 * Integer.BYTES;
+    private static final int READ_BYTES = 64 << 10;
 
     private final FileSystem fileSystem;
 
@@ -37,7 +38,30 @@ final class DurableFiles {
 
     /** Like {@link #readChecksummedFile}, but includes the header. */
     static byte[] readVerifiedContent(Path file) throws IOException {
-        byte[] bytes = Files.readAllBytes(file);
+        return verifyContent(file, Files.readAllBytes(file));
+    }
+
+    /** Bypasses the page cache, which can hide damage until the host restarts. */
+    byte[] readFromDisk(Path file) throws IOException {
+        try (FileHandle handle = fileSystem.openFile(file, FileSystem.OpenMode.DIRECT_READ)) {
+            ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(handle.getSize()));
+            ByteBuffer chunk = ByteBuffer.allocateDirect(READ_BYTES + FileSystem.BLOCK_SIZE)
+                    .alignedSlice(FileSystem.BLOCK_SIZE);
+            int byteCount = READ_BYTES;
+            while (byteCount == READ_BYTES && content.hasRemaining()) {
+                byteCount = handle.read(chunk.clear().limit(READ_BYTES), content.position());
+                content.put(chunk.position(0).limit(Math.min(byteCount, content.remaining())));
+            }
+            return content.array();
+        }
+    }
+
+    /** @throws MalformedDataException if the checksummed file is corrupt on the disk */
+    void verifyChecksummedFile(Path file) throws IOException {
+        verifyContent(file, readFromDisk(file));
+    }
+
+    private static byte[] verifyContent(Path file, byte[] bytes) throws IOException {
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         if (bytes.length < HEADER_SIZE || buffer.getInt() != computeChecksum(buffer)) {
             throw new MalformedDataException(file + " has an invalid checksum");

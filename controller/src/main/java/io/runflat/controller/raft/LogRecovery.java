@@ -37,7 +37,8 @@ final class LogRecovery {
 
     private static final long OPEN = Long.MAX_VALUE;
 
-    private record Segment(Path file, long startIndex, long endIndex) {}
+    /** @param endIndex {@link Long#MAX_VALUE} for the open segment */
+    record Segment(Path file, long startIndex, long endIndex) {}
 
     private LogRecovery() {}
 
@@ -102,7 +103,7 @@ final class LogRecovery {
         }
     }
 
-    private static List<Segment> listSegments(FileSystem fileSystem, Path directory) throws IOException {
+    static List<Segment> listSegments(FileSystem fileSystem, Path directory) throws IOException {
         List<Segment> segments = new ArrayList<>();
         for (String name : fileSystem.listDirectory(directory)) {
             Matcher matcher = SEGMENT_NAME.matcher(name);

@@ -9,7 +9,7 @@ import io.runflat.control.log.MetadataLog.Position;
 import io.runflat.controller.raft.MemberStatus.StorageState;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,6 +105,20 @@ final class MemberDirectory implements Closeable {
         }
     }
 
+    List<LogRecovery.Segment> listSegments() throws IOException {
+        return LogRecovery.listSegments(fileSystem, logDirectory);
+    }
+
+    /** @throws MalformedDataException if the file is corrupt on the disk */
+    void verifyIdentity() throws IOException {
+        files.verifyChecksummedFile(identityFile);
+    }
+
+    /** @throws MalformedDataException if the file is corrupt on the disk */
+    void verifyTermFile() throws IOException {
+        parseTerm(files.readFromDisk(termFile));
+    }
+
     /** Ratis creates and renames its segments and its term file without syncing their directory. */
     void syncLogDirectory() throws IOException {
         fileSystem.syncDirectory(logDirectory);
@@ -166,9 +180,13 @@ final class MemberDirectory implements Closeable {
             LOG.warn("{} is empty after a failed write. Taking the term from the log and the peers", termFile);
             return 0;
         }
+        return parseTerm(Files.readAllBytes(termFile));
+    }
+
+    private long parseTerm(byte[] content) throws IOException {
         Properties properties = new Properties();
-        try (Reader reader = Files.newBufferedReader(termFile, StandardCharsets.ISO_8859_1)) {
-            properties.load(reader);
+        try {
+            properties.load(new ByteArrayInputStream(content));
             return Long.parseLong(properties.getProperty("term", ""));
         } catch (IllegalArgumentException e) {
             throw new MalformedDataException(termFile + " has no valid term", e);

@@ -34,6 +34,7 @@ final class MetadataStateMachine extends BaseStateMachine {
     private final FailureReporter failures;
     private Position deliveredPosition = Position.NONE;
     private long bytesSinceSnapshot;
+    private volatile boolean snapshotRequested;
     private volatile boolean paused;
 
     MetadataStateMachine(MemberDirectory directory, ListenerDispatcher dispatcher, FailureReporter failures) {
@@ -41,6 +42,11 @@ final class MetadataStateMachine extends BaseStateMachine {
         this.snapshots = directory.getSnapshots();
         this.dispatcher = dispatcher;
         this.failures = failures;
+    }
+
+    /** Causes a snapshot after the next entry. Thread-safe. */
+    void requestSnapshot() {
+        snapshotRequested = true;
     }
 
     @Override
@@ -77,7 +83,7 @@ final class MetadataStateMachine extends BaseStateMachine {
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         bytesSinceSnapshot += payload.length;
-        if (bytesSinceSnapshot >= SNAPSHOT_INTERVAL_BYTES
+        if (snapshotRequested || bytesSinceSnapshot >= SNAPSHOT_INTERVAL_BYTES
                 || entry.getIndex() - snapshots.getCoveredPosition().index() >= SNAPSHOT_INTERVAL_ENTRIES) {
             replaceLogWithSnapshot();
         }
@@ -173,6 +179,7 @@ final class MetadataStateMachine extends BaseStateMachine {
         try {
             byte[] state = dispatcher.captureState(deliveredPosition);
             if (state != null) {
+                snapshotRequested = false;
                 snapshots.writeSnapshot(covered, new Snapshot(deliveredPosition, state));
                 bytesSinceSnapshot = 0;
                 var _ = getDivision().getRaftLog().purge(covered.getIndex());

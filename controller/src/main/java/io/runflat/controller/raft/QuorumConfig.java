@@ -13,9 +13,16 @@ import java.util.Map;
  *     may change
  * @param directory holds this member's log and snapshots
  * @param acceptsLoss whether the operator has accepted a loss of metadata, so that an empty quorum must not form
+ * @param scrubIntervalMs the time between two checks of the member's files
  */
 public record QuorumConfig(
-        String clusterId, int nodeId, Map<Integer, Endpoint> voters, Path directory, boolean acceptsLoss) {
+        String clusterId, int nodeId, Map<Integer, Endpoint> voters, Path directory, boolean acceptsLoss, long scrubIntervalMs) {
+    private static final long DEFAULT_SCRUB_INTERVAL_MS = 60_000;
+
+    public QuorumConfig(String clusterId, int nodeId, Map<Integer, Endpoint> voters, Path directory, boolean acceptsLoss) {
+        this(clusterId, nodeId, voters, directory, acceptsLoss, DEFAULT_SCRUB_INTERVAL_MS);
+    }
+
     public QuorumConfig(String clusterId, int nodeId, Map<Integer, Endpoint> voters, Path directory) {
         this(clusterId, nodeId, voters, directory, /* acceptsLoss= */ false);
     }

@@ -34,6 +34,7 @@ final class QuorumMember {
 
     private final QuorumConfig config;
 
+    private final FileSystem fileSystem;
     private final Clock clock;
     private final StartupGate gate;
     private final MemberHistory history;
@@ -68,6 +69,7 @@ final class QuorumMember {
             FailureReporter failures) {
         this.config = config;
 
+        this.fileSystem = fileSystem;
         this.clock = networkLoop.getClock();
         this.gate = gate;
         this.history = history;
@@ -189,10 +191,15 @@ final class QuorumMember {
         // Ratis opens its log before it sends a request, which it can also do before start returns.
         RaftLogView view = RaftLogView.createView(division, directory.getSnapshots());
         logView = view;
+        Thread scrubThread = Thread.ofPlatform()
+                .daemon()
+                .name("raft-" + config.nodeId() + "-scrub")
+                .unstarted(() -> scrubUntilStopped(new FileScrubber(division, directory, fileSystem, stateMachine)));
         try {
             division.getRaftServer().start();
             raftHandler = new PeerRequestHandler(division, directory, voteFilter, failures);
             statusSupplier = () -> readStatus(division, view);
+            scrubThread.start();
             while (!failures.waitForStop(POLL_INTERVAL_MS)) {
                 if (!division.getInfo().isAlive()) {
                     directory.probeDisk();
@@ -218,6 +225,23 @@ final class QuorumMember {
             peerServer.close(SHUTDOWN_STEP_TIMEOUT_MS);
             client.close();
             closeServer(division);
+            // A repair must not overlap the recovery of the next member.
+            scrubThread.interrupt();
+            scrubThread.join();
+        }
+    }
+
+    private void scrubUntilStopped(FileScrubber scrubber) {
+        try {
+            while (!failures.waitForStop(config.scrubIntervalMs())) {
+                scrubber.scrubFiles(storageState == StorageState.INTACT);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        } catch (IOException | RuntimeException e) {
+            if (!Thread.currentThread().isInterrupted()) {
+                failures.reportFailure(e);
+            }
         }
     }
 

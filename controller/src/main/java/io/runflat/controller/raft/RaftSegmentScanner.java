@@ -1,5 +1,9 @@
 package io.runflat.controller.raft;
 
+import java.util.zip.CheckedOutputStream;
+import java.util.zip.CRC32C;
+import java.io.DataOutputStream;
+import java.io.ByteArrayOutputStream;
 import io.runflat.common.MalformedDataException;
 import io.runflat.control.log.MetadataLog.Position;
 import java.io.ByteArrayInputStream;
@@ -80,6 +84,16 @@ final class RaftSegmentScanner {
             offset = frame.endOffset();
         }
         return entries;
+    }
+
+    /** Writes {@code entry} as Ratis does, after the header if {@code segment} is empty. */
+    static void appendFrame(LogEntryProto entry, ByteArrayOutputStream segment) throws IOException {
+        if (segment.size() == 0) {
+            segment.writeBytes(HEADER.array());
+        }
+        CheckedOutputStream frame = new CheckedOutputStream(segment, new CRC32C());
+        entry.writeDelimitedTo(frame);
+        new DataOutputStream(segment).writeInt((int) frame.getChecksum().getValue());
     }
 
     /** Filters by index first: computing a checksum at each offset of a torn entry would take quadratic time. */

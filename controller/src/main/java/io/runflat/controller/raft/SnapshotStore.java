@@ -87,6 +87,14 @@ final class SnapshotStore implements StateMachineStorage {
                 info.getTermIndex(), groupDirectory.relativize(file), DurableFiles.readVerifiedContent(file));
     }
 
+    /** @throws MalformedDataException if the snapshot is corrupt on the disk */
+    synchronized void verifySnapshot() throws IOException {
+        SingleFileSnapshotInfo info = latest;
+        if (info != null) {
+            files.verifyChecksummedFile(info.getFile().getPath());
+        }
+    }
+
     /** Replaces the snapshot, unless an installed one already covers {@code covered}. */
     synchronized void writeSnapshot(TermIndex covered, Snapshot snapshot) throws IOException {
         if (covered.getIndex() <= getCoveredPosition().index()) {

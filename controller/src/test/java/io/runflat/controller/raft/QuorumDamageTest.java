@@ -1,5 +1,7 @@
 package io.runflat.controller.raft;
 
+import java.io.UncheckedIOException;
+import java.io.RandomAccessFile;
 import static io.runflat.controller.raft.TestQuorum.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -88,6 +90,56 @@ class QuorumDamageTest {
         }
     }
 
+    /** A single member has no peer from which a restart could rebuild it. */
+    @Test
+    void runningMemberRepairsEachOfItsFiles() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 1)) {
+            quorum.startAllMembers();
+            quorum.commitEntry((int) MetadataStateMachine.SNAPSHOT_INTERVAL_BYTES);
+            Path snapshot = quorum.waitForSnapshot(1);
+            List<String> entries = quorum.commitEntries(3).getEntries();
+            Path segment = findSegment(quorum, 1, entries.get(1));
+            Path identity = quorum.getDirectory(1).resolve("raft/identity");
+            Path termFile = quorum.findFiles(1, "raft-meta").getFirst();
+            byte[] segmentBytes = Files.readAllBytes(segment);
+
+            overwriteByte(snapshot, 100);
+            overwriteByte(segment, findOffset(segment, entries.get(1)));
+            Files.delete(identity);
+            Files.writeString(termFile, "damaged");
+
+            waitUntil("the segment", () -> Arrays.equals(readBytes(segment), segmentBytes));
+            waitUntil("the identity", () -> Files.exists(identity));
+            waitUntil("the term file", () -> new String(readBytes(termFile), StandardCharsets.US_ASCII).contains("term="));
+            waitUntil("a new snapshot", () -> quorum.commitEntries(1) != null && !Files.exists(snapshot));
+            quorum.killAllMembers();
+            quorum.startAllMembers();
+            quorum.commitEntries(1);
+            quorum.assertConvergence();
+        }
+    }
+
+    @Test
+    void runningMemberReplacesAMissingSegmentWithASnapshot() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 1)) {
+            quorum.startAllMembers();
+            quorum.commitEntries(3);
+            quorum.commitEntry(5 << 20);
+            TestMember member = quorum.commitEntries(1);
+
+            Files.delete(quorum.findFiles(1, "log_0-.*").getFirst());
+
+            waitUntil("a snapshot", () -> {
+                member.appendEntry(member.getLeadership().term(), "filler-" + System.nanoTime(), 100);
+                return !quorum.findFiles(1, "snapshot[.0-9_]+").isEmpty();
+            });
+            quorum.killAllMembers();
+            quorum.startAllMembers();
+            quorum.commitEntries(1);
+            quorum.assertConvergence();
+        }
+    }
+
     @Test
     void rejectsDirectoryOfAnotherQuorumOrProcess() throws Exception {
         try (TestQuorum quorum = new TestQuorum(directory, 1)) {
@@ -130,6 +182,22 @@ class QuorumDamageTest {
 
     private static int findOffset(Path file, String entry) throws IOException {
         return Files.readString(file, StandardCharsets.ISO_8859_1).indexOf(entry + '\0');
+    }
+
+    private static byte[] readBytes(Path file) {
+        try {
+            return Files.readAllBytes(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Leaves the rest of the file in place, because its member is running. */
+    private static void overwriteByte(Path file, int offset) throws IOException {
+        try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
+            output.seek(offset);
+            output.write(0x7F);
+        }
     }
 
     private static void flipByte(Path file, int offset) throws IOException {

@@ -30,6 +30,9 @@ import org.apache.ratis.util.FileUtils;
 final class TestQuorum implements AutoCloseable {
     private static final long TIMEOUT_SECONDS = 60;
 
+    /** So short that the scrub overlaps the elections, truncations and purges of every test. */
+    private static final long SCRUB_INTERVAL_MS = 300;
+
     private final Path rootDirectory;
     private final NettyEventLoop acceptorLoop = NettyEventLoop.start("acceptor");
     private final List<SocketListener> listeners = new ArrayList<>();
@@ -74,7 +77,7 @@ final class TestQuorum implements AutoCloseable {
     }
 
     TestMember startMember(int nodeId) {
-        return startMember(new QuorumConfig("test", nodeId, voters, getDirectory(nodeId)));
+        return startMember(new QuorumConfig("test", nodeId, voters, getDirectory(nodeId), /* acceptsLoss= */ false, SCRUB_INTERVAL_MS));
     }
 
     TestMember startMember(QuorumConfig config) {
