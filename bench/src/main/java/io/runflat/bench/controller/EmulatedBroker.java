@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -53,7 +54,8 @@ final class EmulatedBroker {
     EmulatedBroker(int brokerId, String clusterId, SortedMap<Integer, Endpoint> controllers, NettyEventLoop loop) {
         this.brokerId = brokerId;
         this.loop = loop;
-        this.directories = List.of(new DirectoryStatus(new DirectoryId(brokerId), DirectoryHealth.HEALTHY, 0));
+        this.directories = List.of(new DirectoryStatus(
+                new DirectoryId(new SplittableRandom(brokerId).nextLong()), DirectoryHealth.HEALTHY, 0));
         NettyTransport transport = new NettyTransport(clusterId, ByteBufAllocator.DEFAULT);
         transport.registerService(ControllerServices.PROBES, loop, ProbeListener::new);
         try {

@@ -83,7 +83,8 @@ final class MetadataStateMachine extends BaseStateMachine {
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         bytesSinceSnapshot += payload.length;
-        if (snapshotRequested || bytesSinceSnapshot >= SNAPSHOT_INTERVAL_BYTES
+        if (snapshotRequested
+                || bytesSinceSnapshot >= SNAPSHOT_INTERVAL_BYTES
                 || entry.getIndex() - snapshots.getCoveredPosition().index() >= SNAPSHOT_INTERVAL_ENTRIES) {
             replaceLogWithSnapshot();
         }

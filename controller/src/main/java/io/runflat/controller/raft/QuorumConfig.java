@@ -16,10 +16,16 @@ import java.util.Map;
  * @param scrubIntervalMs the time between two checks of the member's files
  */
 public record QuorumConfig(
-        String clusterId, int nodeId, Map<Integer, Endpoint> voters, Path directory, boolean acceptsLoss, long scrubIntervalMs) {
+        String clusterId,
+        int nodeId,
+        Map<Integer, Endpoint> voters,
+        Path directory,
+        boolean acceptsLoss,
+        long scrubIntervalMs) {
     private static final long DEFAULT_SCRUB_INTERVAL_MS = 60_000;
 
-    public QuorumConfig(String clusterId, int nodeId, Map<Integer, Endpoint> voters, Path directory, boolean acceptsLoss) {
+    public QuorumConfig(
+            String clusterId, int nodeId, Map<Integer, Endpoint> voters, Path directory, boolean acceptsLoss) {
         this(clusterId, nodeId, voters, directory, acceptsLoss, DEFAULT_SCRUB_INTERVAL_MS);
     }
 

@@ -1,12 +1,10 @@
 package io.runflat.controller.raft;
 
-import java.util.zip.CheckedOutputStream;
-import java.util.zip.CRC32C;
-import java.io.DataOutputStream;
-import java.io.ByteArrayOutputStream;
 import io.runflat.common.MalformedDataException;
 import io.runflat.control.log.MetadataLog.Position;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.jspecify.annotations.Nullable;

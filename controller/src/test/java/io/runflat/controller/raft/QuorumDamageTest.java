@@ -1,12 +1,12 @@
 package io.runflat.controller.raft;
 
-import java.io.UncheckedIOException;
-import java.io.RandomAccessFile;
 import static io.runflat.controller.raft.TestQuorum.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.Endpoint;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,7 +110,9 @@ class QuorumDamageTest {
 
             waitUntil("the segment", () -> Arrays.equals(readBytes(segment), segmentBytes));
             waitUntil("the identity", () -> Files.exists(identity));
-            waitUntil("the term file", () -> new String(readBytes(termFile), StandardCharsets.US_ASCII).contains("term="));
+            waitUntil(
+                    "the term file",
+                    () -> new String(readBytes(termFile), StandardCharsets.US_ASCII).contains("term="));
             waitUntil("a new snapshot", () -> quorum.commitEntries(1) != null && !Files.exists(snapshot));
             quorum.killAllMembers();
             quorum.startAllMembers();

@@ -77,7 +77,8 @@ final class TestQuorum implements AutoCloseable {
     }
 
     TestMember startMember(int nodeId) {
-        return startMember(new QuorumConfig("test", nodeId, voters, getDirectory(nodeId), /* acceptsLoss= */ false, SCRUB_INTERVAL_MS));
+        return startMember(new QuorumConfig(
+                "test", nodeId, voters, getDirectory(nodeId), /* acceptsLoss= */ false, SCRUB_INTERVAL_MS));
     }
 
     TestMember startMember(QuorumConfig config) {
