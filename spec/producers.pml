@@ -1,9 +1,12 @@
 /*
  * What clients see across elections: an idempotent producer's retries, and the latest offset
- * (AdmissionRules, ProducerTable, Leader.isMarkerCommitted).
+ * (AdmissionRules, RetryRules, ProducerTable, Leader.isMarkerCommitted).
  *
  * It assumes what partition.pml and reconciliation.pml check: every leader has all committed records, and a follower
  * truncates to the prefix that it shares with the leader. Any batch may arrive at any time and any number of times.
+ * The producer never reuses a sequence. With EXPIRY, each replica may forget it, and two protocol limits are assumed
+ * away: a leader that has forgotten it receives no batch ahead of its predecessor three times, and receives no retry
+ * once all of the producer's batches are deleted.
  */
 
 #ifndef BROKER_COUNT
@@ -28,6 +31,8 @@ typedef Replica {
     byte end_offset;
     byte high_watermark;
     byte next_sequence;            /* The producer history. */
+    byte first_sequence;           /* Of the row, which starts anew after an expiration. */
+    bool has_expired;
     byte batch_offset[BATCH_COUNT]
 }
 
@@ -37,7 +42,7 @@ byte following;
 bool marker_committed;
 byte committed_offset; /* The highest high watermark so far. */
 
-hidden byte i, count;
+hidden byte i, count, shown_count, found_offset;
 
 #define SELF replica[self]
 #define LEADER replica[leader]
@@ -49,6 +54,7 @@ inline record_batch(batch) {
     if
     :: batch != OTHER_PRODUCER &&
             (SELF.next_sequence == 0 || SELF.end_offset > SELF.batch_offset[SELF.next_sequence - 1]) ->
+        SELF.first_sequence = (SELF.next_sequence == 0 -> batch : SELF.first_sequence);
         SELF.batch_offset[batch] = SELF.end_offset;
         SELF.next_sequence = batch + 1
     :: else
@@ -74,26 +80,93 @@ inline check_acknowledgment(batch, offset) {
     assert(offset < committed_offset && SELF.sequence[offset] == batch)
 }
 
+/* The duplicate completes like the original, when the high watermark passes it. */
+inline acknowledge_duplicate(batch, offset) {
+#ifndef NO_DUPLICATE_WAIT
+    if
+    :: offset < SELF.high_watermark -> check_acknowledgment(batch, offset)
+    :: else
+    fi
+#else
+    check_acknowledgment(batch, offset)
+#endif
+}
+
+/* Sets count to the number of the producer's batches below limit_offset, deleted or not. */
+inline count_batches(limit_offset) {
+    count = 0;
+    for (i : 0 .. limit_offset - 1) { count = count + (SELF.sequence[i] != OTHER_PRODUCER) }
+    skip
+}
+
+/* DUPLICATE_SEQUENCE_NUMBER, once the log end is committed. A search may also have missed a batch in the log. */
+inline acknowledge_without_offset(batch) {
+    count_batches(committed_offset);
+#ifdef NO_LOG_END_WAIT
+    assert(batch < count)
+#else
+    assert(SELF.high_watermark < SELF.end_offset || batch < count)
+#endif
+}
+
+inline append_if_space(batch) {
+    if
+    :: SELF.end_offset < MAX_OFFSETS -> append_batch(batch, leader_epoch)
+    :: else
+    fi
+}
+
+/* ExpiredBatchSearch. shown_count is the sequence after the producer's last batch in the log, or 0. */
+inline search_log(batch) {
+    shown_count = 0;
+    found_offset = MAX_OFFSETS;
+    for (i : SELF.start_offset .. SELF.end_offset - 1) {
+        shown_count = (SELF.has_expired && SELF.sequence[i] != OTHER_PRODUCER -> SELF.sequence[i] + 1 : shown_count);
+        found_offset = (SELF.has_expired && SELF.sequence[i] == batch -> i : found_offset)
+    }
+    skip
+}
+
+inline decide_unknown_producer(batch) {
+    search_log(batch);
+    count_batches(SELF.end_offset);
+    /* ProducerStateLoss: a producer that has not expired is new. */
+    assert(SELF.has_expired || count == 0);
+    if
+    :: found_offset < MAX_OFFSETS -> acknowledge_duplicate(batch, found_offset)
+#ifdef NO_SHOWN_SEQUENCE_CHECK
+    :: found_offset == MAX_OFFSETS && batch < shown_count -> append_if_space(batch)
+#else
+    :: found_offset == MAX_OFFSETS && batch < shown_count -> acknowledge_without_offset(batch)
+#endif
+    :: shown_count > 0 && batch == shown_count -> append_if_space(batch)
+    :: shown_count == 0 && SELF.has_expired && batch == count -> append_if_space(batch)
+#ifdef NO_STATE_LOSS_CHECK
+    :: !SELF.has_expired -> append_if_space(batch)
+#else
+    :: !SELF.has_expired && batch == 0 -> append_if_space(batch)
+#endif
+    :: else
+    fi
+}
+
+#define IS_REMEMBERED(batch) (batch >= SELF.first_sequence && batch + RING_SIZE >= SELF.next_sequence)
+
 inline produce_batch(batch) {
     d_step {
         self == leader ->
         if
-        :: batch < SELF.next_sequence && batch + RING_SIZE >= SELF.next_sequence ->
+        :: SELF.next_sequence == 0 -> decide_unknown_producer(batch)
+        :: batch < SELF.next_sequence && IS_REMEMBERED(batch) ->
             assert(SELF.batch_offset[batch] < SELF.end_offset && SELF.sequence[SELF.batch_offset[batch]] == batch);
-#ifndef NO_DUPLICATE_WAIT
-            if
-            :: SELF.batch_offset[batch] < SELF.high_watermark -> check_acknowledgment(batch, SELF.batch_offset[batch])
-            :: else /* It completes like the original, when the high watermark passes it. */
-            fi
-#else
-            check_acknowledgment(batch, SELF.batch_offset[batch])
-#endif
+            acknowledge_duplicate(batch, SELF.batch_offset[batch])
+        :: batch < SELF.next_sequence && !IS_REMEMBERED(batch) -> acknowledge_without_offset(batch)
 #ifdef NO_SEQUENCE_CHECK
-        :: batch >= SELF.next_sequence && SELF.end_offset < MAX_OFFSETS -> append_batch(batch, leader_epoch)
+        :: SELF.next_sequence > 0 && batch >= SELF.next_sequence -> append_if_space(batch)
 #else
-        :: batch == SELF.next_sequence && SELF.end_offset < MAX_OFFSETS -> append_batch(batch, leader_epoch)
+        :: SELF.next_sequence > 0 && batch == SELF.next_sequence -> append_if_space(batch)
 #endif
-        :: else /* A refusal changes nothing. */
+        :: else /* A rejection changes nothing. */
         fi
     }
 }
@@ -116,7 +189,11 @@ inline remove_last_batch() {
     if
     :: SELF.sequence[SELF.end_offset] != OTHER_PRODUCER ->
         SELF.next_sequence = SELF.sequence[SELF.end_offset];
-        SELF.batch_offset[SELF.next_sequence] = 0
+        SELF.batch_offset[SELF.next_sequence] = 0;
+        if
+        :: SELF.next_sequence == SELF.first_sequence -> SELF.next_sequence = 0; SELF.first_sequence = 0
+        :: else
+        fi
     :: else
     fi;
 #endif
@@ -137,11 +214,16 @@ inline continue_from(offset) {
 /* A snapshot has the producer history as of the leader's high watermark, so it may be ahead of the follower's log. */
 inline install_producers() {
     SELF.next_sequence = 0;
+    SELF.first_sequence = 0;
+#ifndef NO_SNAPSHOT_EXPIRY
+    SELF.has_expired = LEADER.has_expired;
+#endif
     for (i : 0 .. BATCH_COUNT - 1) {
         SELF.batch_offset[i] = 0;
 #ifndef NO_SNAPSHOT_PRODUCERS
         if
-        :: i < LEADER.next_sequence && LEADER.batch_offset[i] < LEADER.high_watermark ->
+        :: i >= LEADER.first_sequence && i < LEADER.next_sequence && LEADER.batch_offset[i] < LEADER.high_watermark ->
+            SELF.first_sequence = LEADER.first_sequence;
             SELF.batch_offset[i] = LEADER.batch_offset[i];
             SELF.next_sequence = i + 1
         :: else
@@ -183,6 +265,16 @@ end:
 #endif
 
     :: d_step { SELF.start_offset < SELF.high_watermark -> SELF.start_offset++ }
+#ifdef EXPIRY
+    :: d_step {
+        SELF.next_sequence > 0 && SELF.batch_offset[SELF.next_sequence - 1] < SELF.high_watermark ->
+        SELF.has_expired = true;
+        SELF.next_sequence = 0;
+        SELF.first_sequence = 0;
+        for (i : 0 .. BATCH_COUNT - 1) { SELF.batch_offset[i] = 0 }
+        skip
+    }
+#endif
 
     :: d_step {
         self != leader && !HAS(following, self) ->

@@ -74,6 +74,20 @@ class LibrdkafkaSequenceGapIT {
         }
     }
 
+    /** The broker receives only the second batch, so no attempt count shows that the first is outstanding. */
+    @Test
+    void firstBatchOfNewProducerSurvivesBeingOvertakenThreeTimes() throws Exception {
+        String topic = "overtaken-first-batch";
+        try (ProduceFaultProxy proxy = startProxy(new BatchId(0, 0), 3);
+                ExternalCommand producer = startProducer(proxy, topic)) {
+            proxy.hideCorruptedBatch();
+            produceBatches(proxy, producer, new BatchId(0, 0), new BatchId(0, 1));
+
+            assertThat(clients.readTopic(topic)).map(ConsumerRecord::value).containsExactly("0-0", "0-1");
+            assertThat(proxy.getRemainingGapCount()).isZero();
+        }
+    }
+
     private static ProduceFaultProxy startProxy(BatchId corruptedBatch, int gapCount) throws IOException {
         return new ProduceFaultProxy(
                 cluster.getNode(cluster.getBrokerIds().getFirst()).port(), corruptedBatch, gapCount);

@@ -20,6 +20,7 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A proxy for one broker that creates a sequence gap whose cause the partition does not see. It holds the corrupted
  * batch until its successor arrives, invalidates its checksum, and forwards both. Each Produce request must have one
- * batch of one record.
+ * batch of one record. With {@link #hideCorruptedBatch}, the broker does not receive that batch at all.
  */
 final class ProduceFaultProxy implements AutoCloseable {
     /** A batch of producer epoch 0. */
@@ -42,6 +43,7 @@ final class ProduceFaultProxy implements AutoCloseable {
     private final AtomicInteger remainingGapCount;
     private final Set<BatchId> receivedBatches = ConcurrentHashMap.newKeySet();
     private final Set<BatchId> timedOutBatches = ConcurrentHashMap.newKeySet();
+    private volatile boolean hidesCorruptedBatch;
 
     ProduceFaultProxy(int brokerPort, BatchId corruptedBatch, int gapCount) throws IOException {
         this.brokerPort = brokerPort;
@@ -57,6 +59,15 @@ final class ProduceFaultProxy implements AutoCloseable {
     /** Replaces the broker's responses to this batch with {@code REQUEST_TIMED_OUT} until the last gap. */
     void injectTimeouts(BatchId batchId) {
         timedOutBatches.add(batchId);
+    }
+
+    /** Rejects the corrupted batch retriably, as another broker would. */
+    void hideCorruptedBatch() {
+        hidesCorruptedBatch = true;
+    }
+
+    void endFaults() {
+        remainingGapCount.set(0);
     }
 
     boolean hasReceived(BatchId batchId) {
@@ -84,6 +95,9 @@ final class ProduceFaultProxy implements AutoCloseable {
                 while (isGap && !successor.equals(request.batchId())) {
                     request = readRequest(client);
                     requests.add(request);
+                }
+                if (isGap && hidesCorruptedBatch) {
+                    writeFrame(client, createRejection(requests.remove()));
                 }
                 while (!requests.isEmpty()) {
                     writeFrame(broker, ByteBuffer.wrap(requests.element().frame()));
@@ -146,6 +160,19 @@ final class ProduceFaultProxy implements AutoCloseable {
                         .setErrorCode(Errors.REQUEST_TIMED_OUT.code());
             }
         }
+        return encodeResponse(header, response);
+    }
+
+    private static ByteBuffer createRejection(Request request) {
+        ByteBuffer input = ByteBuffer.wrap(request.frame());
+        RequestHeader header = RequestHeader.parse(input);
+        ProduceRequest produce = ProduceRequest.parse(new ByteBufferAccessor(input), header.apiVersion());
+        return encodeResponse(
+                header,
+                produce.getErrorResponse(Errors.NOT_ENOUGH_REPLICAS.exception()).data());
+    }
+
+    private static ByteBuffer encodeResponse(RequestHeader header, ApiMessage response) {
         var responseHeader = header.toResponseHeader();
         return RequestUtils.serialize(
                 responseHeader.data(), responseHeader.headerVersion(), response, header.apiVersion());

@@ -8,7 +8,12 @@ import org.jspecify.annotations.Nullable;
 /** Receives the result of {@link Partition#append} exactly once, on the shard's event loop, possibly inline. */
 @FunctionalInterface
 public interface AppendCallback {
-    /** With {@link PartitionError#NONE}, the batch is committed at {@code baseOffset}; otherwise the offset is -1. */
+    long UNKNOWN_OFFSET = -1;
+
+    /**
+     * With {@link PartitionError#NONE}, the batch is committed at {@code baseOffset}. That is {@link #UNKNOWN_OFFSET}
+     * with an error, and for some retries of a client that {@linkplain #hasUniqueSequences has unique sequences}.
+     */
     void onAppendComplete(PartitionError error, long baseOffset);
 
     /** Called before the completion if the stored batch, which may be an earlier attempt, has a LogAppendTime. */
@@ -44,6 +49,19 @@ public interface AppendCallback {
     /** Returns null for an append of the broker itself. */
     default @Nullable AppendOrigin getOrigin() {
         return null;
+    }
+
+    /**
+     * Returns whether the client never gives a sequence to other records within a producer epoch, and retries only its
+     * oldest unacknowledged batch. A later sequence in the log then proves that a retried batch was stored.
+     */
+    default boolean hasUniqueSequences() {
+        return false;
+    }
+
+    /** Returns whether the client's retries have the timestamps of the first attempt. */
+    default boolean keepsTimestampsInRetries() {
+        return false;
     }
 
     /**

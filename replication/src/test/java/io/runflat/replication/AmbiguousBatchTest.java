@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordBatches;
-import io.runflat.replication.admission.AdmissionRules;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** In each test that is expected to fail, another client sends the same requests and needs the opposite result. */
+/** Histories that send the same requests and need opposite results. */
 class AmbiguousBatchTest {
     private static final long PRODUCER_ID = 42;
     private static final int BASE_TIMESTAMP_INDEX = 27;
@@ -17,33 +17,75 @@ class AmbiguousBatchTest {
     private final TestCluster cluster = new TestCluster();
     private final TestBroker leader = cluster.getBroker(1);
 
-    /** librdkafka reports the first batch as delivered when the second succeeds. */
     @Test
-    @ExpectedToFail(value = "missing-first-batch", withExceptions = AssertionError.class)
-    void secondBatchOfANewProducerIsNotStoredWithoutTheFirst() {
-        for (int attempt = 0; attempt < AdmissionRules.REQUIRED_ATTEMPT_COUNT; attempt++) {
-            sendBatch(leader.createBatch(2, PRODUCER_ID, 0, 1));
-        }
+    void equalRecordsInANewProducerEpochAreStored() {
+        sendBatch(leader.createBatch(1, PRODUCER_ID, 0, 0));
 
-        assertThat(leader.readCommitted()).isEmpty();
+        assertThat(sendBatch(leader.createBatch(1, PRODUCER_ID, 1, 0)).baseOffset)
+                .isEqualTo(1);
+        assertThat(leader.readCommitted()).containsExactly(1L, 1L);
     }
 
     @Test
-    @ExpectedToFail(value = "renumbered-batch", withExceptions = AssertionError.class)
-    void batchThatIsRenumberedInANewProducerEpochIsStoredOnce() {
-        sendBatch(leader.createBatch(1, PRODUCER_ID, 0, 0));
-        sendBatch(leader.createBatch(1, PRODUCER_ID, 1, 0));
+    void batchThatIsRenumberedAfterAnUnknownOutcomeIsStoredTwice() {
+        ByteBuf renumbered = leader.createBatch(1, PRODUCER_ID, 1, 0);
+        sendUntilTimeout(leader.createBatch(1, PRODUCER_ID, 0, 0));
 
+        assertThat(sendBatch(renumbered).baseOffset).isEqualTo(1);
+        assertThat(leader.readCommitted()).containsExactly(1L, 1L);
+    }
+
+    @Test
+    void timedOutBatchOfAnIdempotentProducerIsNotStoredAfterLaterOnes() {
+        ByteBuf delayed = leader.createBatch(1, PRODUCER_ID, 0, 0);
+        cluster.waitForResult(leader.append(2, PRODUCER_ID, 1, 0, 2));
+
+        assertThat(sendBatch(delayed).error).isEqualTo(PartitionError.INVALID_PRODUCER_EPOCH);
+        assertThat(leader.readCommitted()).containsExactly(2L);
+    }
+
+    /** Connection 1 is an earlier one of the same producer, or belongs to another producer that sends later. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void batchesWithoutIdempotenceOnTwoConnectionsAreStoredInArrivalOrder(boolean isTimedOutSend) {
+        ByteBuf delayed = leader.createBatch(1, RecordBatches.NO_PRODUCER_ID, -1, -1);
+        cluster.scheduler.runForMs(31_000);
+        cluster.waitForResult(leader.appendFromClient(2, 2));
+        sendBatch(isTimedOutSend ? delayed : leader.createBatch(1, RecordBatches.NO_PRODUCER_ID, -1, -1));
+
+        assertThat(leader.readCommitted()).containsExactly(2L, 1L);
+    }
+
+    @Test
+    void equalRecordAfterARestartOfTheSequenceIsASequenceErrorIfRetriesKeepTheirTimestamps() {
+        leader.clientsKeepTimestamps = true;
+        ByteBuf first = leader.createBatch(1, PRODUCER_ID, 0, 0);
+        sendBatch(first);
+
+        assertThat(sendBatch(first).baseOffset).isZero();
+        assertThat(sendBatch(first.copy().setByte(TestBroker.BATCH_SIZE - 1, 1)).baseOffset)
+                .isZero();
+        assertThat(sendBatch(first.setLong(BASE_TIMESTAMP_INDEX, 60_000)).error)
+                .isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    @Test
+    void retryWithNewTimestampsGetsTheOldOffset() {
+        ByteBuf batch = leader.createBatch(1, PRODUCER_ID, 0, 0);
+        sendUntilTimeout(batch);
+
+        assertThat(sendBatch(batch.setLong(BASE_TIMESTAMP_INDEX, 60_000)).baseOffset)
+                .isZero();
         assertThat(leader.readCommitted()).containsExactly(1L);
     }
 
     @Test
-    @ExpectedToFail(value = "restarted-sequence", withExceptions = AssertionError.class)
-    void equalRecordAfterARestartOfTheSequenceIsNotAcknowledgedAtTheOldOffset() {
+    void equalRecordAfterARestartOfTheSequenceGetsTheOldOffsetIfRetriesMayHaveNewTimestamps() {
         sendBatch(leader.createBatch(1, PRODUCER_ID, 0, 0));
         ByteBuf later = leader.createBatch(1, PRODUCER_ID, 0, 0).setLong(BASE_TIMESTAMP_INDEX, 60_000);
 
-        assertThat(sendBatch(later).baseOffset).isNotZero();
+        assertThat(sendBatch(later).baseOffset).isZero();
+        assertThat(leader.readCommitted()).containsExactly(1L);
     }
 
     @Test
@@ -79,13 +121,18 @@ class AmbiguousBatchTest {
     private ByteBuf storeAbandonedBatch() {
         leader.clientsReverseRetries = true;
         ByteBuf batch = leader.createBatch(1, RecordBatches.NO_PRODUCER_ID, -1, -1);
+        sendUntilTimeout(batch);
+        return batch;
+    }
+
+    /** The batch fails after its append, and commits later. */
+    private void sendUntilTimeout(ByteBuf batch) {
         List.of(2, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(true));
         TestBroker.AppendResult result = leader.appendBatch(batch.copy(), 1);
         cluster.scheduler.runForMs(31_000);
         assertThat(result.error).isNotNull().isNotEqualTo(PartitionError.NONE);
         List.of(2, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(false));
         cluster.scheduler.runForMs(30_000);
-        return batch;
     }
 
     private TestBroker.AppendResult sendBatch(ByteBuf batch) {

@@ -84,7 +84,7 @@ class BatchContentTest {
         leader.execute(() -> leader.getPartition().advanceLogStartOffset(20, 5_000, _ -> {}));
         assertThat(sendBatch(createBatch(1, 1)).error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
 
-        leader.clientsReverseRetries = true;
+        leader.clientsHaveUniqueSequences = true;
         assertThat(sendBatch(createBatch(1, 1)).baseOffset).isEqualTo(1);
         assertThat(sendBatch(createBatch(9, 2)).error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
         assertThat(leader.getLog().getEndOffset()).isEqualTo(20);

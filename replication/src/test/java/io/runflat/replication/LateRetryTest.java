@@ -56,100 +56,70 @@ class LateRetryTest {
             cluster.waitForCatchUp(3);
         }
         cluster.electLeader(3, List.of(1, 2, 3));
-        lastLeader.clientsReverseRetries = true;
+        lastLeader.clientsHaveUniqueSequences = true;
 
         assertThat(sendBatch(batch)).usingRecursiveComparison().isEqualTo(original);
         assertThat(lastLeader.getLog().getEndOffset()).isEqualTo(sequence);
     }
 
-    @Test
-    void deletedBatchKeepsItsResultAfterNewBatchesFollowedItsRetry() {
-        useLogAppendTime();
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "election", "restart"})
+    void deletedBatchSucceedsWithoutAnOffsetAfterNewBatchesFollowedItsRetry(String fault) {
         ByteBuf batch = createBatch(1);
-        AppendResult original = retryAheadOfNewBatches(batch);
+        retryAheadOfNewBatches(batch);
         deleteRecords();
+        if (fault.equals("restart")) {
+            cluster.replicas.forEach(brokerId -> cluster.getBroker(brokerId).crash());
+            cluster.replicas.forEach(brokerId -> cluster.getBroker(brokerId).start());
+        }
+        if (!fault.equals("none")) {
+            cluster.electLeader(2, List.of(1, 2, 3));
+            cluster.getBroker(2).clientsHaveUniqueSequences = true;
+        }
 
-        assertThat(sendBatch(batch)).usingRecursiveComparison().isEqualTo(original);
-        assertThat(cluster.getBroker(1).getLog().getEndOffset()).isEqualTo(10);
+        assertSuccessWithoutOffset(sendBatch(batch));
+        assertThat(sendBatch(createBatch(10)).baseOffset).isEqualTo(10);
     }
 
     @Test
-    void otherRecordsAtTheSequenceOfARetriedBatchAreRejected() {
+    void successWithoutAnOffsetWaitsUntilTheLogEndIsCommitted() {
+        ByteBuf batch = createBatch(1);
+        retryAheadOfNewBatches(batch);
+        deleteRecords();
+        List.of(2, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(true));
+        cluster.getBroker(1).appendBatch(createBatch(10), 1);
+        AppendResult result = cluster.getBroker(1).appendBatch(batch, 1);
+        cluster.scheduler.runForMs(30);
+        assertThat(result.isDone()).isFalse();
+
+        List.of(2, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(false));
+
+        assertSuccessWithoutOffset(cluster.waitForResult(result));
+    }
+
+    @Test
+    void otherRecordsAtTheSequenceOfADeletedBatchAreRejectedIfTheClientMayReuseSequences() {
         retryAheadOfNewBatches(createBatch(1));
         deleteRecords();
+        cluster.getBroker(1).clientsHaveUniqueSequences = false;
+
+        assertThat(sendBatch(cluster.getBroker(1).createBatch(-1, PRODUCER_ID, 0, 1)).error)
+                .isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void otherRecordsAtTheSequenceOfARetainedBatchAreRejectedForAnyClient(boolean isExpired) {
+        retryAheadOfNewBatches(createBatch(1));
+        if (isExpired) {
+            expireProducers();
+        }
 
         assertThat(sendBatch(cluster.getBroker(1).createBatch(-1, PRODUCER_ID, 0, 1)).error)
                 .isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
     }
 
     @Test
-    void deletedBatchKeepsItsResultOnANewLeaderAfterNewBatchesFollowedItsRetry() {
-        ByteBuf batch = createBatch(1);
-        retryAheadOfNewBatches(batch);
-        deleteRecords();
-        cluster.electLeader(2, List.of(1, 2, 3));
-        cluster.getBroker(2).clientsReverseRetries = true;
-
-        assertThat(sendBatch(batch).error).isEqualTo(PartitionError.NONE);
-    }
-
-    @Test
-    void lastRetryReachesARestartedReplicaThroughAnotherLeader() {
-        useLogAppendTime();
-        ByteBuf batch = createBatch(1);
-        AppendResult original = retryAheadOfNewBatches(batch);
-        deleteRecords();
-        cluster.electLeader(2, List.of(1, 2, 3));
-        TestBroker lastLeader = cluster.getBroker(3);
-        lastLeader.crash();
-        lastLeader.start();
-        cluster.publishImage();
-        cluster.waitForCatchUp(3);
-        cluster.commitValues(7);
-        cluster.electLeader(3, List.of(1, 2, 3));
-        lastLeader.clientsReverseRetries = true;
-
-        assertThat(sendBatch(batch)).usingRecursiveComparison().isEqualTo(original);
-    }
-
-    /** Broker 2 leads with no entries after its restart, so broker 3 receives only its marker. */
-    @Test
-    void lastRetrySurvivesTheEpochOfALeaderThatLacksIt() {
-        ByteBuf batch = createBatch(1);
-        AppendResult original = retryAheadOfNewBatches(batch);
-        deleteRecords();
-        cluster.getBroker(1).crash();
-        cluster.getBroker(2).crash();
-        cluster.getBroker(2).start();
-        cluster.electLeader(2, List.of(2, 3));
-        cluster.waitUntil(() -> cluster.getBroker(3).getLog().getEndEpoch() == cluster.leaderEpoch);
-        cluster.electLeader(3, List.of(2, 3));
-        cluster.getBroker(3).clientsReverseRetries = true;
-
-        assertThat(sendBatch(batch)).usingRecursiveComparison().isEqualTo(original);
-    }
-
-    /** Broker 2 truncates its own marker, and leads again after a leader that has no entries. */
-    @Test
-    void lastRetrySurvivesTheTruncationOfAMarker() {
-        ByteBuf batch = createBatch(1);
-        AppendResult original = retryAheadOfNewBatches(batch);
-        deleteRecords();
-        cluster.getBroker(1).crash();
-        cluster.getBroker(3).crash();
-        cluster.electLeader(2, List.of(2, 3), 2);
-        cluster.waitUntil(() -> cluster.getBroker(2).getLog().getEndEpoch() == cluster.leaderEpoch);
-        cluster.getBroker(3).start();
-        cluster.electLeader(3, List.of(2, 3));
-        cluster.waitUntil(() -> cluster.getBroker(2).getLog().getEndEpoch() == cluster.leaderEpoch);
-        cluster.electLeader(2, List.of(2, 3));
-        cluster.getBroker(2).clientsReverseRetries = true;
-
-        assertThat(sendBatch(batch)).usingRecursiveComparison().isEqualTo(original);
-    }
-
-    @Test
-    @ExpectedToFail(value = "repeated-retry-of-a-deleted-batch-after-an-outage", withExceptions = AssertionError.class)
     void lastRetrySurvivesARestartOfAllReplicas() {
         ByteBuf batch = createBatch(1);
         retryAheadOfNewBatches(batch);
@@ -165,17 +135,16 @@ class LateRetryTest {
      * Like a Java producer that gets no success for sequence 1, but for the four after it, and sends four more behind
      * the retry.
      */
-    private AppendResult retryAheadOfNewBatches(ByteBuf batch) {
-        cluster.getBroker(1).clientsReverseRetries = true;
+    private void retryAheadOfNewBatches(ByteBuf batch) {
+        cluster.getBroker(1).clientsHaveUniqueSequences = true;
         sendBatch(createBatch(0));
-        AppendResult original = sendBatch(batch);
+        sendBatch(batch);
         for (int sequence = 2; sequence < 10; sequence++) {
             if (sequence == 6) {
                 sendBatch(batch);
             }
             sendBatch(createBatch(sequence));
         }
-        return original;
     }
 
     @Test
@@ -218,22 +187,82 @@ class LateRetryTest {
         assertThat(sendUntilAccepted(createBatch(2)).baseOffset).isEqualTo(2_002);
     }
 
-    @Test
-    @ExpectedToFail(value = "expired-retry-duplicates-intact-successors", withExceptions = AssertionError.class)
-    void retriesOfAnExpiredProducerAreFoundAfterOneWhoseOriginalIsDeleted() {
+    @ParameterizedTest
+    @CsvSource({"true, NONE", "false, OUT_OF_ORDER_SEQUENCE_NUMBER"})
+    void retriesOfAnExpiredProducerAreFoundAfterOneWhoseOriginalIsDeleted(
+            boolean hasUniqueSequences, PartitionError expectedError) {
+        cluster.getBroker(1).clientsHaveUniqueSequences = hasUniqueSequences;
         List<ByteBuf> batches =
                 IntStream.range(0, 5).mapToObj(this::createBatch).toList();
         batches.subList(0, 2).forEach(this::sendBatch);
         deleteRecords();
         batches.subList(2, 5).forEach(this::sendBatch);
         expireProducers();
-        batches.subList(0, 2).forEach(this::sendUntilAccepted);
 
+        assertThat(batches.subList(0, 2).stream().map(this::sendUntilAccepted))
+                .allMatch(result -> result.error == expectedError && result.baseOffset == -1);
         assertThat(batches.subList(2, 5).stream().map(batch -> sendBatch(batch).baseOffset))
                 .containsExactly(2L, 3L, 4L);
         assertThat(sendBatch(createBatch(6)).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
-        assertThat(sendBatch(createBatch(5)).baseOffset).isEqualTo(7);
-        assertThat(sendBatch(createBatch(6)).baseOffset).isEqualTo(8);
+        assertThat(sendBatch(createBatch(5)).baseOffset).isEqualTo(5);
+        assertThat(sendBatch(createBatch(6)).baseOffset).isEqualTo(6);
+    }
+
+    /** The Java producer sends new batches behind its retry, and may then lose the retry's response again. */
+    @Test
+    void retryIsRecognizedAfterItsExpiredProducerHasContinued() {
+        cluster.getBroker(1).clientsHaveUniqueSequences = true;
+        ByteBuf batch = createBatch(0);
+        sendBatch(batch);
+        expireProducers();
+        assertThat(sendBatch(createBatch(1)).baseOffset).isEqualTo(1);
+
+        assertThat(sendBatch(batch))
+                .returns(PartitionError.NONE, result -> result.error)
+                .returns(0L, result -> result.baseOffset);
+        deleteRecords();
+        assertSuccessWithoutOffset(sendBatch(batch));
+    }
+
+    @Test
+    void retryIsFoundAfterTheNewRowOfItsExpiredProducerWasTruncated() {
+        ByteBuf batch = createBatch(0);
+        sendBatch(batch);
+        expireProducers();
+        List.of(2, 3).forEach(id -> cluster.getBroker(id).crash());
+        cluster.getBroker(1).appendBatch(createBatch(1), 2);
+        cluster.waitUntil(() -> cluster.getBroker(1).getLog().getEndOffset() == 2);
+        List.of(2, 3).forEach(id -> cluster.getBroker(id).start());
+        cluster.electLeader(2, List.of(2, 3));
+        cluster.waitUntil(() -> cluster.getBroker(1).getLog().getEndEpoch() == cluster.leaderEpoch);
+        cluster.electLeader(1, List.of(1, 2, 3));
+
+        assertThat(sendBatch(batch).baseOffset).isZero();
+        assertThat(cluster.getBroker(1).getLog().getEndOffset()).isEqualTo(1);
+    }
+
+    @Test
+    void expiredProducerDoesNotReturnToAnEarlierEpoch() {
+        ByteBuf abandoned = createBatch(0);
+        sendBatch(cluster.getBroker(1).createBatch(1, PRODUCER_ID, 1, 0));
+        expireProducers();
+
+        assertThat(sendBatch(abandoned).error).isEqualTo(PartitionError.INVALID_PRODUCER_EPOCH);
+    }
+
+    /** A protocol limit: a retry and a new batch are the same request once the log has nothing of their producer. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void batchOfAnExpiredProducerIsStoredIfAllItsBatchesAreDeleted(boolean isRetry) {
+        cluster.getBroker(1).clientsHaveUniqueSequences = true;
+        sendBatch(createBatch(0));
+        ByteBuf batch = createBatch(1);
+        sendBatch(isRetry ? batch : cluster.getBroker(1).createBatch(7, PRODUCER_ID + 1, 0, 0));
+        deleteRecords();
+        expireProducers();
+
+        assertThat(sendUntilAccepted(batch).baseOffset).isEqualTo(2);
+        assertThat(cluster.getBroker(1).readCommitted()).containsExactly(1L);
     }
 
     @Test
@@ -338,6 +367,11 @@ class LateRetryTest {
         expireProducers();
 
         assertThat(sendBatch(createBatch(1)).error).isEqualTo(PartitionError.NONE);
+    }
+
+    private static void assertSuccessWithoutOffset(AppendResult result) {
+        assertThat(result.error).isEqualTo(PartitionError.NONE);
+        assertThat(result.baseOffset).isEqualTo(AppendCallback.UNKNOWN_OFFSET);
     }
 
     private void useLogAppendTime() {

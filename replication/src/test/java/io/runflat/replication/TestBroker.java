@@ -79,6 +79,8 @@ final class TestBroker {
     int keyMapBytes = 1 << 20;
 
     boolean clientsReverseRetries;
+    boolean clientsHaveUniqueSequences;
+    boolean clientsKeepTimestamps;
     ForwardingPolicy otherClientsForwarding = ForwardingPolicy.NEVER;
     boolean clientsHaveOtherPartitions;
     boolean batchesViolateTopicRules;
@@ -355,6 +357,16 @@ final class TestBroker {
             @Override
             public void setLogAppendTime(long timestampMs) {
                 result.logAppendTimeMs = timestampMs;
+            }
+
+            @Override
+            public boolean hasUniqueSequences() {
+                return clientsHaveUniqueSequences;
+            }
+
+            @Override
+            public boolean keepsTimestampsInRetries() {
+                return clientsKeepTimestamps;
             }
 
             @Override

@@ -16,7 +16,10 @@ public interface ProducerHistory {
     long STALE_PRODUCER_EPOCH = -3;
     long OUT_OF_ORDER_SEQUENCE = -4;
 
-    /** The batch's sequences were appended before the last five batches, so its offset is not known. */
+    /**
+     * The batch's sequences precede the last five batches, so its offset is not known. They were appended, or precede
+     * the first batch after the producer's expiration.
+     */
     long OLD_DUPLICATE = -5;
 
     /** Some of the batch's sequences were appended in a batch with other boundaries. */
@@ -37,6 +40,12 @@ public interface ProducerHistory {
     @Nullable
     RememberedBatch findBatch(ByteBuf source, int index);
 
+    /**
+     * Returns whether {@link #findBatch} knows a batch with these sequences from an election, whatever its checksum.
+     */
+    boolean hasInheritedBatch(ByteBuf source, int index);
+
+    /** Returns false also if a truncation has removed all remembered batches of the producer. */
     boolean containsProducer(long producerId);
 
     /**

@@ -104,6 +104,10 @@ final class ProduceOperation {
         return request.getVersion();
     }
 
+    ClientSoftware getSoftware() {
+        return software;
+    }
+
     RequestMetrics getMetrics() {
         return request.getConnection().getMetrics();
     }

@@ -268,6 +268,10 @@ final class ShardAppend {
             }
             if (error == PartitionError.NONE) {
                 response.setBaseOffset(baseOffset);
+                if (baseOffset == UNKNOWN_OFFSET) {
+                    // The client reports this code as a success.
+                    response.setErrorCode(Errors.DUPLICATE_SEQUENCE_NUMBER.code());
+                }
                 if (committedCount++ == 0) {
                     operation.recordCommittedBatches();
                 }
@@ -307,6 +311,16 @@ final class ShardAppend {
         @Override
         public AppendOrigin getOrigin() {
             return origin;
+        }
+
+        @Override
+        public boolean hasUniqueSequences() {
+            return operation.getSoftware().hasUniqueSequences();
+        }
+
+        @Override
+        public boolean keepsTimestampsInRetries() {
+            return operation.getSoftware().keepsTimestampsInRetries();
         }
 
         @Override

@@ -54,6 +54,16 @@ public enum ClientSoftware {
         return this == JAVA || this == KAFKA_PYTHON;
     }
 
+    /** See {@link io.runflat.replication.AppendCallback#hasUniqueSequences}. kafka-python reuses a failed batch's. */
+    public boolean hasUniqueSequences() {
+        return this == JAVA;
+    }
+
+    /** KafkaJS and Sarama give a retry the current time. */
+    public boolean keepsTimestampsInRetries() {
+        return this != OTHER && this != KAFKAJS;
+    }
+
     /** Returns whether the default is to retry until the delivery timeout, while other partitions continue. */
     public boolean retriesPartitionsIndependently() {
         return this != OTHER && this != KAFKAJS;

@@ -227,7 +227,7 @@ public final class AdmissionRules {
 
     /**
      * Returns null if a batch that is not next in sequence may be appended. The oldest batch of an unknown producer
-     * may: the producer has expired, or the topic was recreated. So may a batch whose predecessor is found in the log.
+     * may, if the partition can have lost its state. So may a batch whose predecessor is found in the log.
      *
      * <p>While an earlier batch is unacknowledged, only a retriable error is safe. After a sequence error, librdkafka
      * renumbers its unacknowledged batches of all partitions, which duplicates those that were appended. After a
@@ -235,7 +235,8 @@ public final class AdmissionRules {
      */
     private @Nullable Decision checkGap(
             IncomingBatch batch, long classification, Leader leader, WaitingBatches earlier) {
-        boolean isUnknownProducer = classification == ProducerHistory.UNKNOWN_PRODUCER;
+        boolean isUnknownProducer = classification == ProducerHistory.UNKNOWN_PRODUCER
+                && ProducerStateLoss.mayHaveLostState(replica, batch.identity.producerId());
         // The previous leader may still be rejecting the predecessor. The Java producer needs the response to one retry
         // before it sends the next, so the wait is shorter once it delays such a response.
         if (!isUnknownProducer

@@ -194,6 +194,8 @@ public final class AppendAdmission {
                     batch.recordCount,
                     timeoutMs,
                     (error, _) -> completeForwardable(batch, error, leader.getEpoch(), baseOffset));
+        } else if (baseOffset == AppendCallback.UNKNOWN_OFFSET) {
+            leader.awaitLogEndCommit(timeoutMs, batch);
         } else {
             leader.awaitCommit(baseOffset, batch.recordCount, timeoutMs, batch);
         }

@@ -3,6 +3,7 @@ package io.runflat.replication.admission;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.RecordBatches;
+import io.runflat.replication.BatchIdentity;
 import io.runflat.replication.admission.StoredBatchSearch.Status;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.OffsetRange;
@@ -10,8 +11,8 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
 
 /**
- * Scans the log for the original or the predecessor of a batch whose producer may have expired. Valid for one leader
- * epoch.
+ * Scans the log for the original of a batch whose producer may have expired, and for that producer's last batch. Valid
+ * for one leader epoch.
  *
  * <p>The original is below the last offset of the expired producers, and not before the first batch that has reached
  * its timestamp. For a batch that was created after the expiration, that range is empty.
@@ -26,13 +27,30 @@ final class ExpiredBatchSearch {
     /** How far a client's clock may be ahead of a LogAppendTime. */
     private static final long CLOCK_SKEW_MS = 900_000;
 
+    /**
+     * Each sequence takes an offset. So a batch that is fewer offsets below the producer's last one is also less than
+     * half of the sequence space behind it, and comparisons with it are not reversed by a wrap.
+     */
+    private static final long MAX_COMPARABLE_OFFSET_COUNT = 1 << 30;
+
+    /** How the batch relates to the last one of its producer that the scan has read. */
+    enum Order {
+        /** The scan has read no such batch, or sequences between the two are missing. */
+        UNKNOWN,
+        NEXT_IN_SEQUENCE,
+        /** The log has later sequences of the same producer epoch, or the same ones. */
+        REPEATED,
+        STALE_PRODUCER_EPOCH
+    }
+
     final int leaderEpoch;
     private final PartitionLog log;
     private final long endOffset;
     private long scanOffset;
     private long readBytes;
     private boolean lookupPending;
-    private boolean nextInSequence;
+    private Order order = Order.UNKNOWN;
+    private boolean hasConflict;
     private Status status = Status.YIELDED;
     private long baseOffset;
     private long logAppendTimeMs;
@@ -69,7 +87,16 @@ final class ExpiredBatchSearch {
 
     /** Returns whether the batch continues the last one of its producer that the scan has read. */
     boolean isNextInSequence() {
-        return nextInSequence;
+        return order == Order.NEXT_IN_SEQUENCE;
+    }
+
+    Order getOrder() {
+        return order;
+    }
+
+    /** Returns whether the scan has read another batch that has some of the batch's sequences. */
+    boolean hasConflict() {
+        return hasConflict;
     }
 
     boolean isLookupPending() {
@@ -116,6 +143,17 @@ final class ExpiredBatchSearch {
         return status;
     }
 
+    private Order findOrder(BatchIdentity identity, short producerEpoch, int nextSequence) {
+        if (identity.producerEpoch() < producerEpoch) {
+            return Order.STALE_PRODUCER_EPOCH;
+        }
+        int comparison = identity.compareSequence(producerEpoch, nextSequence);
+        if (comparison == 0) {
+            return Order.NEXT_IN_SEQUENCE;
+        }
+        return comparison < 0 && endOffset - scanOffset < MAX_COMPARABLE_OFFSET_COUNT ? Order.REPEATED : Order.UNKNOWN;
+    }
+
     /** A client that restarts its sequences starts at 0, so that batch needs the same timestamps. */
     private void inspectBatch(IncomingBatch batch, ByteBuf source, int index) {
         scanOffset = RecordBatches.getEndOffset(source, index);
@@ -125,8 +163,9 @@ final class ExpiredBatchSearch {
         short producerEpoch = RecordBatches.getProducerEpoch(source, index);
         int baseSequence = RecordBatches.getBaseSequence(source, index);
         int recordCount = RecordBatches.getLastOffsetDelta(source, index) + 1;
-        nextInSequence = batch.identity.baseSequence() >= 0
-                && batch.identity.compareSequence(producerEpoch, baseSequence + recordCount) == 0;
+        order = findOrder(batch.identity, producerEpoch, baseSequence + recordCount);
+        hasConflict |= order == Order.REPEATED
+                && batch.identity.compareSequence(producerEpoch, baseSequence - batch.recordCount) > 0;
         if (producerEpoch != batch.identity.producerEpoch()
                 || baseSequence != batch.identity.baseSequence()
                 || recordCount != batch.recordCount) {

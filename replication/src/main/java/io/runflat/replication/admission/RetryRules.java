@@ -1,6 +1,7 @@
 package io.runflat.replication.admission;
 
 import io.runflat.common.CodeProbes;
+import io.runflat.replication.AppendCallback;
 import io.runflat.replication.BatchIdentity;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.admission.Decision.Append;
@@ -9,13 +10,11 @@ import io.runflat.replication.admission.Decision.Reject;
 import io.runflat.replication.admission.Decision.Wait;
 import io.runflat.replication.admission.StoredBatchSearch.Status;
 import io.runflat.replication.leader.Leader;
-import io.runflat.replication.protocol.LastRetry;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RememberedBatch;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The part of {@link AdmissionRules} that compares an idempotent batch with the log, to decide whether it is a retry.
@@ -51,9 +50,6 @@ final class RetryRules {
             long knownOffset = isRemembered ? classification : StoredBatchSearch.UNKNOWN_OFFSET;
             search = new StoredBatchSearch(log, batch, knownOffset, leader.getEpoch());
             batch.search = search;
-            if (isRemembered && sendsOldRetries(batch)) {
-                recordRetry(batch, leader);
-            }
         }
         // One search of each kind at a time bounds the partition's reads.
         Wait reason = isRemembered ? Wait.STORED_BATCH : Wait.LOG_SEARCH;
@@ -72,37 +68,29 @@ final class RetryRules {
 
     /**
      * The checksum excludes the timestamps, so it cannot tell an old retry from the same records after a restart of the
-     * sequence. The Java producer, which alone sends such retries, never restarts it within an epoch.
+     * sequence. Only a client with unique sequences is therefore trusted beyond the last five batches.
      */
     private Decision decideRemovedBatch(
             IncomingBatch batch, boolean isRemembered, StoredBatchSearch search, Leader leader) {
-        RememberedBatch original = isRemembered || sendsOldRetries(batch) ? findOriginal(batch) : null;
-        return original == null
-                ? rejectConflict()
-                : new Duplicate(
-                        leader,
-                        original.baseOffset(),
-                        Math.max(original.logAppendTimeMs(), search.getLogAppendTimeMs()));
-    }
-
-    private static boolean sendsOldRetries(IncomingBatch batch) {
-        return batch.origin != null && batch.origin.reversesRetries();
-    }
-
-    private void recordRetry(IncomingBatch batch, Leader leader) {
-        RememberedBatch original = findOriginal(batch);
+        RememberedBatch original = isRemembered || batch.callback.hasUniqueSequences()
+                ? log.getProducerHistory().findBatch(batch.source, batch.index)
+                : null;
         if (original != null) {
-            replica.getLastRetries()
-                    .addEntry(
-                            leader.getEpoch(),
-                            new LastRetry(batch.identity, original),
-                            replica.getShard().getTimeMs());
+            return new Duplicate(
+                    leader, original.baseOffset(), Math.max(original.logAppendTimeMs(), search.getLogAppendTimeMs()));
         }
+        boolean hasOtherChecksum =
+                isRemembered || log.getProducerHistory().hasInheritedBatch(batch.source, batch.index);
+        return hasOtherChecksum ? rejectConflict() : decideWithoutOriginal(batch, leader);
     }
 
-    private @Nullable RememberedBatch findOriginal(IncomingBatch batch) {
-        RememberedBatch original = replica.getLastRetries().findOriginal(batch.identity);
-        return original != null ? original : log.getProducerHistory().findBatch(batch.source, batch.index);
+    /** The log has later sequences of the batch's producer epoch, so the batch is never appended. */
+    private static Decision decideWithoutOriginal(IncomingBatch batch, Leader leader) {
+        if (!batch.callback.hasUniqueSequences()) {
+            return rejectConflict();
+        }
+        CodeProbes.recordHit("replication.duplicate_without_offset");
+        return new Duplicate(leader, AppendCallback.UNKNOWN_OFFSET, Decision.NO_TIMESTAMP);
     }
 
     /** Decides a batch of an unknown producer that is otherwise ready to be appended. */
@@ -124,16 +112,24 @@ final class RetryRules {
             case YIELDED, READING ->
                 waitForSearch(status, search.isLookupPending() ? Wait.TIMESTAMP_LOOKUP : Wait.LOG_SEARCH, canWait);
             case FAILED -> TIMED_OUT;
-            case NOT_FOUND, OTHER_CONTENT -> new Append(leader);
+            case NOT_FOUND, OTHER_CONTENT -> decideByOrder(batch, search, leader);
             case SAME_CONTENT -> new Duplicate(leader, search.getBaseOffset(), search.getLogAppendTimeMs());
         };
-        if (decision instanceof Reject) {
+        if (decision.equals(TIMED_OUT)) {
             suspendedSearches.put(batch.identity, search);
             if (suspendedSearches.size() > MAX_SUSPENDED_COUNT) {
                 suspendedSearches.pollFirstEntry();
             }
         }
         return decision;
+    }
+
+    private static Decision decideByOrder(IncomingBatch batch, ExpiredBatchSearch search, Leader leader) {
+        return switch (search.getOrder()) {
+            case UNKNOWN, NEXT_IN_SEQUENCE -> new Append(leader);
+            case REPEATED -> search.hasConflict() ? rejectConflict() : decideWithoutOriginal(batch, leader);
+            case STALE_PRODUCER_EPOCH -> new Reject(PartitionError.INVALID_PRODUCER_EPOCH);
+        };
     }
 
     private Decision waitForSearch(Status status, Wait reason, boolean canWait) {

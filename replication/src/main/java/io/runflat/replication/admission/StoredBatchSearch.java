@@ -150,15 +150,21 @@ final class StoredBatchSearch implements BatchSink {
                         != ProducerHistory.NEXT_IN_SEQUENCE;
     }
 
-    /** {@code stored} holds one batch at index 0. */
-    static boolean hasSameContent(IncomingBatch batch, ByteBuf stored, boolean allowOtherTimestamps) {
+    /**
+     * {@code stored} holds one batch at index 0. With {@code mayBeRebuilt}, a retry may have another encoding, and
+     * other timestamps unless its client keeps them.
+     */
+    static boolean hasSameContent(IncomingBatch batch, ByteBuf stored, boolean mayBeRebuilt) {
         ByteBuf incoming = batch.source.slice(batch.index, batch.length);
         int headerSize = RecordBatches.HEADER_SIZE;
         boolean hasSameBytes = stored.readableBytes() == batch.length
                 && ByteBufUtil.equals(stored, headerSize, incoming, headerSize, batch.length - headerSize);
-        return allowOtherTimestamps
-                ? hasSameBytes || batch.callback.haveSameRecords(incoming, stored)
-                : hasSameBytes
-                        && RecordBatches.getBaseTimestamp(stored, 0) == RecordBatches.getBaseTimestamp(incoming, 0);
+        boolean hasSameTimestamp =
+                RecordBatches.getBaseTimestamp(stored, 0) == RecordBatches.getBaseTimestamp(incoming, 0);
+        if (!mayBeRebuilt) {
+            return hasSameTimestamp && hasSameBytes;
+        }
+        return (hasSameTimestamp || !batch.callback.keepsTimestampsInRetries())
+                && (hasSameBytes || batch.callback.haveSameRecords(incoming, stored));
     }
 }

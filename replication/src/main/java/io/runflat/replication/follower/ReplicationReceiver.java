@@ -7,7 +7,6 @@ import io.runflat.common.RecordStage;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.FollowerMessages;
-import io.runflat.replication.protocol.LastRetry;
 import io.runflat.replication.protocol.LeaderMessages;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.CoalescedTask;
@@ -296,15 +295,6 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
         InboundStream stream = findReceivingStream(streamId);
         if (stream != null) {
             stream.onConfirmation(highWatermark);
-        }
-    }
-
-    @Override
-    public void onLastRetry(long streamId, LastRetry retry) {
-        InboundStream stream = findReceivingStream(streamId);
-        if (stream != null) {
-            ReplicaState replica = stream.getReplica();
-            replica.getLastRetries().addEntry(replica.getInfo().leaderEpoch(), retry, shard.getTimeMs());
         }
     }
 

@@ -68,7 +68,6 @@ public final class Leader implements OutboundStream.Listener {
         this.tickTask = shard.getTicker().createTask(this::onTick);
         replicaSet.applyInfo(replica.getInfo(), shard.getTimeMs());
         this.self = Objects.requireNonNull(replicaSet.findReplica(shard.getBrokerId()), "The leader is not a replica");
-        replica.getLastRetries().startLeaderEpoch(epoch, log.getEpochHistory()::findEpochEnd);
         // The time distinguishes two copies of one directory.
         log.appendEpochMarker(
                 epoch,
@@ -162,7 +161,15 @@ public final class Leader implements OutboundStream.Listener {
 
     /** Completes {@code callback} once the batch at {@code baseOffset} is committed, or with a retriable error. */
     public void awaitCommit(long baseOffset, int recordCount, int timeoutMs, AppendCallback callback) {
-        long endOffset = baseOffset + recordCount;
+        awaitEndOffset(baseOffset, baseOffset + recordCount, timeoutMs, callback);
+    }
+
+    /** Like {@link #awaitCommit}, for a batch whose offset is not known. */
+    public void awaitLogEndCommit(int timeoutMs, AppendCallback callback) {
+        awaitEndOffset(AppendCallback.UNKNOWN_OFFSET, log.getEndOffset(), timeoutMs, callback);
+    }
+
+    private void awaitEndOffset(long baseOffset, long endOffset, int timeoutMs, AppendCallback callback) {
         if (endOffset <= log.getCommittedOffset()) {
             callback.onAppendComplete(PartitionError.NONE, baseOffset);
         } else {

@@ -42,7 +42,6 @@ final class OutboundStream implements ReplicationSender.Stream {
     private final ReplicaProgress follower;
     private final PartitionLog log;
     private final long id;
-    private final LastRetrySender lastRetrySender;
 
     @SuppressWarnings("UnnecessaryLambda") // The set of response listeners needs one identity per stream.
     private final Runnable sendTask = () -> scheduleSend(MAX_CHUNK_BYTES);
@@ -81,7 +80,6 @@ final class OutboundStream implements ReplicationSender.Stream {
         this.sender = sender;
         this.follower = follower;
         this.log = replica.getLog();
-        this.lastRetrySender = new LastRetrySender(replica.getLastRetries());
         this.id = subscription.streamId();
         this.sentEpoch = subscription.end().epoch();
         this.sentOffset = subscription.end().offset();
@@ -219,7 +217,6 @@ final class OutboundStream implements ReplicationSender.Stream {
                 LeaderMessages.writeCompactionOffsets(message, id, ranges.getPurgeOffset(), ranges.getCleanOffset());
             }
         }
-        lastRetrySender.writeChanges(message, id, replica.getShard().getTimeMs());
         if (confirmationDue) {
             confirmationDue = false;
             CodeProbes.recordHit("replication.follower_log_end_confirmed");

@@ -25,15 +25,16 @@ public final class LeaderMessages {
     private static final byte SKIP = 7;
     private static final byte COMPACTION_OFFSETS = 8;
     private static final byte LOST_RANGE = 9;
-    // A leader with protocol version 3 sends the next three types, which are skipped.
+    // A leader with protocol version 3 sends the next four types, which are skipped.
     private static final int AWAITED_RETRY_SIZE = 52;
+    private static final int LAST_RETRY_SIZE = 34;
     private static final byte AWAITED_RETRY = 20;
     private static final byte RETRY_REMOVED = 21;
     private static final byte RETRIES_CLEARED = 22;
+    private static final byte LAST_RETRY = 30;
     private static final byte CONFIRMATION = 23;
     private static final byte LOG_OUTLINE = 24;
     private static final byte EPOCH_MARKER_ID = 25;
-    private static final byte LAST_RETRY = 30;
     private static final byte FRAGMENT = 31;
 
     public interface Handler {
@@ -76,9 +77,6 @@ public final class LeaderMessages {
          * above the leader's {@code cleanOffset}.
          */
         void onCompactionOffsets(long streamId, long purgeOffset, long cleanOffset);
-
-        /** Precedes the batches that were appended after the retry. */
-        void onLastRetry(long streamId, LastRetry retry);
 
         /** {@code highWatermark} covers every commit before the leader received the follower's request. */
         void onConfirmation(long streamId, long highWatermark);
@@ -161,10 +159,6 @@ public final class LeaderMessages {
                 .writeLong(cleanOffset);
     }
 
-    public static void writeLastRetry(ByteBuf message, long streamId, LastRetry retry) {
-        retry.writeTo(Fields.writeEntryHeader(message, LAST_RETRY, streamId));
-    }
-
     public static void writeConfirmation(ByteBuf message, long streamId, long highWatermark) {
         Fields.writeEntryHeader(message, CONFIRMATION, streamId).writeLong(highWatermark);
     }
@@ -205,7 +199,7 @@ public final class LeaderMessages {
                 case AWAITED_RETRY -> Fields.skipBytes(message, AWAITED_RETRY_SIZE);
                 case RETRY_REMOVED -> Fields.skipBytes(message, Long.BYTES);
                 case RETRIES_CLEARED -> {}
-                case LAST_RETRY -> handler.onLastRetry(streamId, LastRetry.readFrom(message));
+                case LAST_RETRY -> Fields.skipBytes(message, LAST_RETRY_SIZE);
                 case CONFIRMATION -> handler.onConfirmation(streamId, Fields.readLong(message));
                 case DIVERGED -> handler.onDiverged(streamId, Fields.readPosition(message));
                 case CLOSED -> {

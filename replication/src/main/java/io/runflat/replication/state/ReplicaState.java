@@ -25,7 +25,6 @@ public final class ReplicaState {
     private final DataDirectory directory;
     private final LogStore store;
     private final PartitionLog log;
-    private final LastRetries lastRetries = new LastRetries();
     private final UnsequencedProducers unsequencedProducers = new UnsequencedProducers();
     private TopicInfo topic;
     private PartitionInfo info;
@@ -82,10 +81,6 @@ public final class ReplicaState {
 
     public PartitionLog getLog() {
         return log;
-    }
-
-    public LastRetries getLastRetries() {
-        return lastRetries;
     }
 
     public UnsequencedProducers getUnsequencedProducers() {

@@ -42,7 +42,8 @@ final class OrderChecker {
                         position);
                 if (previous != null) {
                     checkPromise(
-                            previous.offset() < commit.offset(),
+                            previous.offset() < commit.offset()
+                                    || ProducerExpiryLimits.mayFollowSuccessor(previous.batch(), commit),
                             "P5: %s is reordered: its offset is %d, and that of batch %d is %d",
                             batch,
                             commit.offset(),

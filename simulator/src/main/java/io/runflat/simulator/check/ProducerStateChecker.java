@@ -5,18 +5,19 @@ import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.PartitionId;
+import io.runflat.common.RecordBatches;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ProducerHistory;
 import java.util.List;
 
-/** Detects lost producer state, which no error shows: a leader lets an unknown producer continue at any sequence. */
+/** Detects lost producer state on any replica, before an election lets a client see it. */
 public final class ProducerStateChecker {
     private ProducerStateChecker() {}
 
     /**
      * Called when a producer sends its oldest unacknowledged batch. Each replica that has committed the producer's
-     * earlier batches must know the producer, because it may lead next.
+     * earlier batches must know the producer or its expiration, because it may lead next.
      */
     public static void checkReplicas(List<SimulatedBroker> brokers, ProducedBatch batch) {
         BatchStream stream = batch.stream;
@@ -29,7 +30,9 @@ public final class ProducerStateChecker {
             for (PartitionLog log : broker.getLogs(partitionId)) {
                 checkPromise(
                         log.getCommittedOffset() < stream.committedEndOffset
-                                || log.getProducerHistory().classifyBatch(bytes, 0) != ProducerHistory.UNKNOWN_PRODUCER,
+                                || log.getProducerHistory().classifyBatch(bytes, 0) != ProducerHistory.UNKNOWN_PRODUCER
+                                || log.getProducerHistory().findExpiredEndOffset(RecordBatches.getProducerId(bytes, 0))
+                                        > 0,
                         "P3: %s is in sequence, but %s does not know its producer at committed offset %d",
                         batch,
                         broker,

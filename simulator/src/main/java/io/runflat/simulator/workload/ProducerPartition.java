@@ -168,6 +168,11 @@ final class ProducerPartition {
             requeueBatch(batch);
             return;
         }
+        checkPromise(
+                error != Errors.DUPLICATE_SEQUENCE_NUMBER || policy == ClientPolicy.JAVA,
+                "P1: %s got %s, although only the Java client is known to have unique sequences",
+                batch,
+                error);
         lastResponseSucceeded = error == Errors.NONE;
         switch (error) {
             case NONE, DUPLICATE_SEQUENCE_NUMBER -> acknowledgeBatch(batch);
@@ -233,7 +238,7 @@ final class ProducerPartition {
             retryBatch(batch, false);
             return;
         }
-        producer.history.checkSequenceErrorIsJustified(batch, error);
+        producer.history.checkSequenceErrorIsJustified(batch, error, policy == ClientPolicy.JAVA);
         switch (policy) {
             case SARAMA -> failBatch(batch);
             case LIBRDKAFKA -> {

@@ -43,6 +43,17 @@ final class InheritedRows {
         return null;
     }
 
+    boolean containsSequences(BatchSequence batch) {
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            if (rows.getWord(row, PRODUCER_ID) == batch.producerId()
+                    && rows.getEpoch(row) == batch.producerEpoch()
+                    && rows.findSlot(row, batch.baseSequence(), batch.recordCount()) != RowArray.NO_SLOT) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     void removeBatchesFrom(long offset) {
         for (int row = 0; offset != Long.MAX_VALUE && row < rows.getRowCount(); row++) {
             rows.removeBatchesFrom(row, offset);

@@ -51,8 +51,13 @@ public final class ProducerTable implements ProducerHistory {
             return rows.getBaseOffset(row, slot);
         }
         int distance = (nextSequence - baseSequence) & Integer.MAX_VALUE;
-        if (baseSequence < 0 || distance > rows.getRunLength(row)) {
+        if (baseSequence < 0 || distance > RowArray.MAX_RUN_LENGTH) {
             return OUT_OF_ORDER_SEQUENCE;
+        }
+        if (distance > rows.getRunLength(row)) {
+            // The run of a producer that has expired starts at its first batch after the expiration.
+            boolean precedesRun = distance - recordCount >= rows.getRunLength(row);
+            return precedesRun && findExpiredEndOffset(producerId) > 0 ? OLD_DUPLICATE : OUT_OF_ORDER_SEQUENCE;
         }
         int oldestSlot = rows.locateSlot(row, rows.getBatchCount(row) - 1);
         int ringLength = (nextSequence - rows.getBaseSequence(row, oldestSlot)) & Integer.MAX_VALUE;
@@ -69,13 +74,19 @@ public final class ProducerTable implements ProducerHistory {
     }
 
     @Override
+    public boolean hasInheritedBatch(ByteBuf source, int index) {
+        return inherited.containsSequences(readSequence(source, index));
+    }
+
+    @Override
     public long findExpiredEndOffset(long producerId) {
         return expired.findEndOffset(producerId);
     }
 
     @Override
     public boolean containsProducer(long producerId) {
-        return findRow(producerId) != MISSING;
+        int row = findRow(producerId);
+        return row != MISSING && rows.getBatchCount(row) > 0;
     }
 
     public int getProducerCount() {

@@ -30,7 +30,7 @@ final class RowArray {
     static final int VERSION_1_ROW_WORDS = CHECKSUMS;
 
     /** Half of the sequence space, so that a sequence ahead of the next one never counts as an old one. */
-    private static final long MAX_RUN_LENGTH = 1 << 30;
+    static final long MAX_RUN_LENGTH = 1 << 30;
 
     private static final long[][] NO_PAGES = {};
 
