@@ -168,6 +168,7 @@ class ElectionWaitIT {
         commands.waitUntilHealthy();
         cluster.stopNode(chosenId);
         List<String> values = readValues();
+        cluster.startNode(chosenId);
         assertThat(values).startsWith("common");
         assertThat(values.subList(1, values.size())).isEqualTo(valuesByBroker.get(chosenId));
         assertThat(LocalFiles.listTree(cluster.getNode(3 - chosenId).getDataDirectory()))

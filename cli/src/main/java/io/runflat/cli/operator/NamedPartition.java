@@ -1,5 +1,8 @@
 package io.runflat.cli.operator;
 
+import io.runflat.metadata.ReplicaCondition;
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.AwaitedReplicas;
 import io.runflat.metadata.BrokerInfo;
@@ -114,6 +117,9 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean 
      * good copies.
      */
     boolean dependsOnBroker(ClusterImage image, int brokerId) {
+        if (isOffline() && isAwaitingRepair(ClusterConnection.requireBroker(image, brokerId))) {
+            return false;
+        }
         if (isOffline() || stalled) {
             return info.replicas().contains(brokerId);
         }
@@ -127,6 +133,15 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean 
         List<Integer> neededReplicas =
                 damagedReplicas.isEmpty() && info.incompleteReplicas().isEmpty() ? info.isr() : info.replicas();
         return neededReplicas.contains(brokerId) && otherHealthyCount < info.minInsyncReplicas();
+    }
+
+    /** The election then waits until {@code broker} has restarted with its directory restored or replaced. */
+    private boolean isAwaitingRepair(BrokerInfo broker) {
+        DirectoryId directoryId = info.getDirectoryId(broker.id());
+        return info.isSearchingLogs()
+                ? broker.hasFailedDirectory()
+                : ReplicaCondition.hasDirectory(broker, directoryId)
+                        && broker.getDirectoryHealth(directoryId) == DirectoryHealth.FAILED;
     }
 
     Summary createSummary(ClusterImage image, List<Integer> searchAwaitedIds) {

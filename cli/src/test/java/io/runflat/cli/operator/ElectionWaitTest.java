@@ -118,6 +118,20 @@ class ElectionWaitTest {
         assertWait(describeWait(null), Cause.UNAVAILABLE_REPLICAS, COMMAND);
     }
 
+    @Test
+    void onlyTheBrokerWithTheFailedDirectoryMayRestart() {
+        putBroker(3, false, DirectoryHealth.FAILED);
+        assertThat(listRestartableBrokers()).containsExactly(3);
+        searchAwaitedIds = List.of(3);
+        assertThat(listRestartableBrokers()).containsExactly(3);
+    }
+
+    private List<Integer> listRestartableBrokers() {
+        ClusterImage image = createImage();
+        NamedPartition partition = NamedPartition.listPartitions(image).getFirst();
+        return brokers.keySet().stream().filter(brokerId -> !partition.dependsOnBroker(image, brokerId)).toList();
+    }
+
     private static void assertWait(ElectionWait wait, Cause cause, String... commands) {
         assertThat(wait.cause()).isEqualTo(cause);
         assertThat(wait.commands()).containsExactly(commands);
@@ -135,8 +149,7 @@ class ElectionWaitTest {
                 new BrokerInfo(brokerId, 1, null, Map.of(), endpoint, 1, List.of(directory), isFenced, false));
     }
 
-    /** Also checks that the text has the same description and commands. */
-    private ElectionWait describeWait(List<ElectionStatus> elections) {
+    private ClusterImage createImage() {
         var info = new PartitionInfo(
                 List.of(1, 2, 3),
                 Stream.of(1, 2, 3).map(DirectoryId::new).toList(),
@@ -152,12 +165,16 @@ class ElectionWaitTest {
                 /* forcedElectionEpoch= */ searchAwaitedIds == null ? -1 : LEADER_EPOCH + 1,
                 List.of());
         var topic = new TopicInfo(PARTITION_ID.topicId(), "events", TopicConfig.DEFAULT, List.of(info));
-        var image = new ClusterImage(
+        return new ClusterImage(
                 1, 1, brokers, new TreeMap<>(Map.of(topic.id(), topic)), new TreeMap<>(Map.of(topic.name(), topic)));
+    }
+
+    /** Also checks that the text has the same description and commands. */
+    private ElectionWait describeWait(List<ElectionStatus> elections) {
         var quorum = new DescribeQuorumRequest.Response(
                 ControllerError.NONE, 100, 2, 1, 1, Map.of(), List.of(), 0, null, null, searchAwaitedIds, elections);
         ClusterReport report = ClusterReport.createReport(
-                "test", new ClusterConnection.ClusterState(image, quorum), List.of(), Map.of(), " --dir /c");
+                "test", new ClusterConnection.ClusterState(createImage(), quorum), List.of(), Map.of(), " --dir /c");
         StringWriter text = new StringWriter();
         report.printText(new PrintWriter(text, true));
         ElectionWait wait = report.electionWaits().getFirst();
