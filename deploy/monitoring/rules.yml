@@ -77,7 +77,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Partitions have no leader until broker {{ $labels.broker }} returns."
-          description: "Start that broker. If its data is lost, run `runflat partition force-election --all`."
+          description: "Start that broker, or restore its failed directory. If its data is lost, run the command that `runflat cluster status` prints."
 
       - alert: RunflatPartitionsUnderMinIsr
         expr: max by (job) (runflat_cluster_partitions{state="under_min_isr"}) > 0

@@ -1,6 +1,5 @@
 package io.runflat.cli.operator;
 
-import io.runflat.metadata.ReplicaCondition;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
@@ -8,6 +7,7 @@ import io.runflat.metadata.AwaitedReplicas;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.ReplicaCondition;
 import io.runflat.metadata.Substitute;
 import java.util.List;
 import java.util.Locale;

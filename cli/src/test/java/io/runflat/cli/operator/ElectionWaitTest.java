@@ -129,7 +129,9 @@ class ElectionWaitTest {
     private List<Integer> listRestartableBrokers() {
         ClusterImage image = createImage();
         NamedPartition partition = NamedPartition.listPartitions(image).getFirst();
-        return brokers.keySet().stream().filter(brokerId -> !partition.dependsOnBroker(image, brokerId)).toList();
+        return brokers.keySet().stream()
+                .filter(brokerId -> !partition.dependsOnBroker(image, brokerId))
+                .toList();
     }
 
     private static void assertWait(ElectionWait wait, Cause cause, String... commands) {
