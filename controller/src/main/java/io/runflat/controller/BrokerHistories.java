@@ -6,7 +6,6 @@ import io.runflat.control.log.MetadataWriter;
 import io.runflat.control.log.VersionStamp;
 import io.runflat.control.protocol.Heartbeat;
 import io.runflat.metadata.BrokerInfo;
-import io.runflat.metadata.ClusterVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -64,16 +63,10 @@ final class BrokerHistories {
 
     /**
      * Returns why the leader must not decide, or null. It must not while a broker that it regards as unfenced reports
-     * an entry that it lacks: it would give that broker's partitions to replicas that may be behind. Below cluster
-     * version 3, any higher version stops it for good, since nobody could tell the versions that it would repeat from
-     * the lost ones.
+     * an entry that it lacks: it would give that broker's partitions to replicas that may be behind.
      */
     @Nullable
     String findStopReason(MetadataWriter writer) {
-        if (writer.getState().getClusterVersion() < ClusterVersion.CONFIRMED_DECISIONS
-                && highestVersion > writer.getAppendedVersion()) {
-            return "a broker has metadata version " + highestVersion;
-        }
         long nowMs = clock.getMonotonicMs();
         reportsByBroker.values().removeIf(report -> nowMs - report.receiveTimeMs() >= REPORT_EXPIRY_MS);
         for (Map.Entry<Integer, Report> entry : reportsByBroker.entrySet()) {

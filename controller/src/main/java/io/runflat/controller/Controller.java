@@ -14,11 +14,13 @@ import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ControllerStatus;
 import io.runflat.control.protocol.ControllerStatus.HistoryRejection;
 import io.runflat.control.protocol.Heartbeat;
+import io.runflat.controller.broker.ClusterVersionControl;
 import io.runflat.controller.service.ControllerResponder;
 import io.runflat.controller.service.HeartbeatService;
 import io.runflat.controller.service.MetadataFeed;
 import io.runflat.controller.service.RequestService;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataState;
 import io.runflat.transport.Transport;
 import java.util.List;
@@ -294,6 +296,12 @@ public final class Controller {
     }
 
     private void startActiveController(MetadataWriter newWriter) {
+        if (committed.getVersion() > 0 && committed.getState().getClusterVersion() < ClusterVersion.OLDEST_SUPPORTED) {
+            // Controllers of the previous release support this version too. The entry's commit starts the decisions.
+            ClusterVersionControl.raiseVersion(newWriter, ClusterVersion.OLDEST_SUPPORTED);
+            newWriter.flushBatch();
+            return;
+        }
         active = new ActiveController(config, loop, transport, random, newWriter);
         active.start();
         clusterTime = new ClusterTimeControl(config.witnessIntervalMs(), loop, random, committed, newWriter);

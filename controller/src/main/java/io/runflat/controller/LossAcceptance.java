@@ -4,6 +4,7 @@ import io.runflat.control.log.CommittedMetadata;
 import io.runflat.control.log.MetadataWriter;
 import io.runflat.control.log.VersionStamp;
 import io.runflat.control.protocol.AllocateProducerIdsRequest;
+import io.runflat.controller.broker.ClusterVersionControl;
 import io.runflat.controller.partition.PartitionChange;
 import io.runflat.controller.partition.PartitionControl;
 import io.runflat.metadata.BrokerOverrides;
@@ -63,10 +64,7 @@ final class LossAcceptance {
                 config.acceptedLossVersion(),
                 BrokerSetting.RETAIN_UNASSIGNED_LOGS.getName());
         MetadataState state = writer.getState();
-        if (state.getClusterVersion() < ClusterVersion.OPERATOR_CHOICES) {
-            writer.writeRecord(new MetadataRecord.ClusterVersionChange(ClusterVersion.OPERATOR_CHOICES));
-            state.getSecurity().createUpgradeRecords().forEach(writer::writeRecord);
-        }
+        ClusterVersionControl.raiseVersion(writer, ClusterVersion.OPERATOR_CHOICES);
         writer.writeRecord(new MetadataRecord.ExpectedBrokers(config.acceptedLossBrokerIds().stream()
                 .filter(brokerId -> state.findBroker(brokerId) == null)
                 .toList()));

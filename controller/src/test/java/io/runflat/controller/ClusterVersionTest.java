@@ -27,9 +27,9 @@ class ClusterVersionTest {
             new TestCluster(4, new SubstituteConfig(true, 0, 60_000), _ -> null, created -> {
                 List<MetadataRecord> formation = List.of(
                         new MetadataRecord.Formation(7, TestCluster.CLUSTER_ID),
-                        new MetadataRecord.ClusterVersionChange(ClusterVersion.CONFIRMED_DECISIONS));
+                        new MetadataRecord.ClusterVersionChange(ClusterVersion.OLDEST_SUPPORTED));
                 created.log.committed.add(new TestLog.Entry(
-                        0, CommittedMetadata.encodeEntry(ClusterVersion.CONFIRMED_DECISIONS, 0, 1, formation)));
+                        0, CommittedMetadata.encodeEntry(ClusterVersion.OLDEST_SUPPORTED, 0, 1, formation)));
                 created.oldEndpoints.add(OLD_CONTROLLER);
             });
 
@@ -97,9 +97,8 @@ class ClusterVersionTest {
 
     private void assertVersionStays() {
         cluster.scheduler.runForMs(15_000);
-        assertThat(cluster.getImage().clusterVersion()).isEqualTo(ClusterVersion.CONFIRMED_DECISIONS);
-        assertThat(cluster.log.committed)
-                .allMatch(entry -> getFormatVersion(entry) == ClusterVersion.CONFIRMED_DECISIONS);
+        assertThat(cluster.getImage().clusterVersion()).isEqualTo(ClusterVersion.OLDEST_SUPPORTED);
+        assertThat(cluster.log.committed).allMatch(entry -> getFormatVersion(entry) == ClusterVersion.OLDEST_SUPPORTED);
     }
 
     private static int getFormatVersion(TestLog.Entry entry) {

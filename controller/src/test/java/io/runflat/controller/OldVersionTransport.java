@@ -46,7 +46,7 @@ record OldVersionTransport(Transport delegate, Set<Endpoint> oldEndpoints) imple
 
         @Override
         public int getAcceptorClusterVersion() {
-            return ClusterVersion.CONFIRMED_DECISIONS;
+            return ClusterVersion.OLDEST_SUPPORTED;
         }
 
         @Override

@@ -57,6 +57,7 @@ final class TestCluster {
     final Map<Integer, SimulatedProcess> controllerProcesses = new TreeMap<>();
     final List<String> controllerErrors = new ArrayList<>();
     Long brokerHeapBytes;
+    String bootstrapUser;
     long sessionTimeoutMs = ControllerConfig.DEFAULT_SESSION_TIMEOUT_MS;
     long recoveryWaitMs = ControllerConfig.DEFAULT_RECOVERY_WAIT_MS;
     long acceptedLossVersion;

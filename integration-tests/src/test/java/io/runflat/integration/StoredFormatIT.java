@@ -1,5 +1,6 @@
 package io.runflat.integration;
 
+import static io.runflat.integration.RollingUpgradeIT.PREVIOUS_LAUNCHER_PROPERTY;
 import static io.runflat.integration.StoredFormatFixture.ACL;
 import static io.runflat.integration.StoredFormatFixture.COMMITTED_OFFSET;
 import static io.runflat.integration.StoredFormatFixture.GROUP_ID;
@@ -13,10 +14,18 @@ import static io.runflat.integration.StoredFormatFixture.SMALL_VALUES;
 import static io.runflat.integration.StoredFormatFixture.USER_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.local.LocalFiles;
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.ClusterOptions;
 import io.runflat.local.cluster.LocalCluster;
+import io.runflat.local.cluster.RunflatLauncher;
+import io.runflat.metadata.ClusterVersion;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.common.acl.AclBindingFilter;
@@ -26,30 +35,98 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The data of every released format version opens whole. An archive never changes; a new version adds one. */
 @Timeout(300)
 class StoredFormatIT {
     private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/resources/stored-formats");
+    static final List<String> ARCHIVE_NAMES = List.of("version-1.zip", "version-2.zip", "version-3.zip");
+    private static final int BROKER_ID = 1;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"version-1.zip", "version-2.zip", "version-3.zip"})
+    @FieldSource("ARCHIVE_NAMES")
     void opensReleasedDataDirectories(String archiveName) throws Exception {
-        try (LocalCluster cluster = LocalCluster.openCluster(StoredFormatFixture.createOptions(directory))) {
-            StoredFormatFixture.extractArchive(ARCHIVE_DIRECTORY.resolve(archiveName), cluster);
+        try (LocalCluster cluster = openArchive(archiveName, StoredFormatFixture.createOptions(directory))) {
             cluster.startAllNodes();
-            JavaClients clients = new JavaClients(cluster.getBootstrapServers());
-            assertMetadataIsComplete(clients);
-            assertGroupReads(clients, LARGE_TOPIC, "new-group", LARGE_VALUES, 0);
-            assertGroupReads(clients, SMALL_TOPIC, "new-group", SMALL_VALUES, SMALL_START_OFFSET);
-            assertGroupReads(clients, SMALL_TOPIC, GROUP_ID, SMALL_VALUES, COMMITTED_OFFSET);
 
-            clients.produceValues(SMALL_TOPIC, List.of("new"), Map.of());
-            assertGroupReads(clients, SMALL_TOPIC, GROUP_ID, List.of("new"), 0);
+            assertDataIsComplete(cluster, LARGE_VALUES);
+            waitForClusterVersion(cluster, ClusterVersion.LATEST);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"version-1.zip", "version-2.zip"})
+    void scrubRewritesTheSegmentsWithoutTrailers(String archiveName) throws Exception {
+        try (LocalCluster cluster = openArchive(archiveName, StoredFormatFixture.createOptions(directory))) {
+            Path brokerDirectory = cluster.getNode(BROKER_ID).getDataDirectory();
+            List<Path> oldSegments = LocalFiles.listTree(brokerDirectory).stream()
+                    .filter(file -> file.toString().endsWith(".log"))
+                    .toList();
+            assertThat(oldSegments).isNotEmpty();
+
+            cluster.startAllNodes();
+            Waits.waitUntil(JavaClients.TIMEOUT, () -> oldSegments.stream().noneMatch(Files::exists));
+            cluster.killAllNodes();
+            cluster.startAllNodes();
+
+            assertDataIsComplete(cluster, LARGE_VALUES);
+        }
+    }
+
+    /** The broker has run since the upgrade, and the controller returns to its disk from before it. */
+    @ParameterizedTest
+    @FieldSource("ARCHIVE_NAMES")
+    void continuesFromAControllerBackup(String archiveName) throws Exception {
+        ClusterOptions options = StoredFormatFixture.createOptions(directory);
+        try (LocalCluster cluster = openArchive(archiveName, options)) {
+            int controllerId = cluster.getControllerIds().getFirst();
+            cluster.saveDisk(controllerId);
+            cluster.startAllNodes();
+            waitForClusterVersion(cluster, ClusterVersion.LATEST);
+            new JavaClients(cluster.getBootstrapServers()).produceValues(LARGE_TOPIC, List.of("upgraded"), Map.of());
+            cluster.killAllNodes();
+            cluster.restoreDisk(controllerId);
+
+            cluster.startNode(controllerId);
+            cluster.launchNode(BROKER_ID);
+            waitForExit(cluster, BROKER_ID, "restored from old disks");
+            cluster.killAllNodes();
+            options.setProperty(node -> !node.isBroker(), "accepted.metadata.loss.version", "100000")
+                    .setProperty(
+                            node -> !node.isBroker(), "accepted.metadata.loss.broker.ids", Integer.toString(BROKER_ID));
+            cluster.startAllNodes();
+
+            assertDataIsComplete(
+                    cluster,
+                    Stream.concat(LARGE_VALUES.stream(), Stream.of("upgraded")).toList());
+        }
+    }
+
+    /** The previous release cannot raise the cluster version while the broker is stopped. */
+    @ParameterizedTest
+    @ValueSource(strings = {"version-1.zip", "version-2.zip"})
+    @EnabledIfSystemProperty(named = PREVIOUS_LAUNCHER_PROPERTY, matches = ".+")
+    void rejectsARollingUpgradeBelowClusterVersion3(String archiveName) throws Exception {
+        RunflatLauncher previous = new RunflatLauncher(Path.of(System.getProperty(PREVIOUS_LAUNCHER_PROPERTY)));
+        ClusterOptions options = StoredFormatFixture.createOptions(directory).setLauncher(previous);
+        try (LocalCluster cluster = openArchive(archiveName, options)) {
+            cluster.startNodes(cluster.getControllerIds());
+
+            options.setLauncher(RunflatLauncher.findLauncher());
+            cluster.launchNode(BROKER_ID);
+            waitForExit(cluster, BROKER_ID, "requires cluster version 3");
+
+            options.setLauncher(previous);
+            cluster.startNode(BROKER_ID);
+            waitForClusterVersion(cluster, ClusterVersion.OLDEST_SUPPORTED);
+            options.setLauncher(RunflatLauncher.findLauncher());
+            cluster.restartNode(BROKER_ID);
+            assertDataIsComplete(cluster, LARGE_VALUES);
         }
     }
 
@@ -61,6 +138,33 @@ class StoredFormatIT {
         try (LocalCluster cluster = LocalCluster.openCluster(StoredFormatFixture.createOptions(directory))) {
             StoredFormatFixture.writeArchive(archive, cluster);
         }
+    }
+
+    private static LocalCluster openArchive(String archiveName, ClusterOptions options) throws IOException {
+        LocalCluster cluster = LocalCluster.openCluster(options);
+        StoredFormatFixture.extractArchive(ARCHIVE_DIRECTORY.resolve(archiveName), cluster);
+        return cluster;
+    }
+
+    private void waitForClusterVersion(LocalCluster cluster, int expectedVersion) throws IOException {
+        new OperatorCommands(directory, cluster)
+                .waitForStatus(status -> status.get("clusterVersion").getAsInt() == expectedVersion);
+    }
+
+    private static void waitForExit(LocalCluster cluster, int nodeId, String expectedMessage) {
+        Waits.waitUntil(JavaClients.TIMEOUT, () -> !cluster.isRunning(nodeId));
+        assertThat(cluster.readLog(nodeId)).contains(expectedMessage);
+    }
+
+    private static void assertDataIsComplete(LocalCluster cluster, List<String> largeValues) throws Exception {
+        JavaClients clients = new JavaClients(cluster.getBootstrapServers());
+        assertMetadataIsComplete(clients);
+        assertGroupReads(clients, LARGE_TOPIC, "new-group", largeValues, 0);
+        assertGroupReads(clients, SMALL_TOPIC, "new-group", SMALL_VALUES, SMALL_START_OFFSET);
+        assertGroupReads(clients, SMALL_TOPIC, GROUP_ID, SMALL_VALUES, COMMITTED_OFFSET);
+
+        clients.produceValues(SMALL_TOPIC, List.of("new"), Map.of());
+        assertGroupReads(clients, SMALL_TOPIC, GROUP_ID, List.of("new"), 0);
     }
 
     private static void assertMetadataIsComplete(JavaClients clients) throws Exception {

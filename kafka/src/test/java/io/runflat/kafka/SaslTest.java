@@ -376,6 +376,20 @@ class SaslTest {
         assertThat(logIn(client, "admin").errorCode()).isEqualTo(Errors.SASL_AUTHENTICATION_FAILED.code());
     }
 
+    @ParameterizedTest
+    @CsvSource({",, false", "3,, false", "3, true, true", "4,, true", "4, false, false"})
+    void bootstrapPasswordNeedsTheSettingInAClusterFormedBeforeVersion4(
+            Integer formationVersion, Boolean isBootstrapEnabled, boolean isAccepted) {
+        try (TestBroker configured = createBroker(0, isBootstrapEnabled)) {
+            SecurityState state = new SecurityState();
+            state.setFormationVersion(formationVersion);
+            configured.securityImage = state.createImage();
+
+            assertThat(logIn(configured.connectClient(), "admin").errorCode())
+                    .isEqualTo((isAccepted ? Errors.NONE : Errors.SASL_AUTHENTICATION_FAILED).code());
+        }
+    }
+
     private void storeAndDeleteCredential(String user) throws GeneralSecurityException {
         var key = new ScramCredential.Key(user, ScramMechanism.SHA_512);
         SecurityState state = new SecurityState();
@@ -411,12 +425,16 @@ class SaslTest {
     }
 
     private static TestBroker createBroker(long sessionLifetimeMs) {
+        return createBroker(sessionLifetimeMs, null);
+    }
+
+    private static TestBroker createBroker(long sessionLifetimeMs, Boolean isBootstrapEnabled) {
         return new TestBroker(new SecurityConfig(
                 Map.of("EXTERNAL", new SecurityConfig.Listener(List.of("PLAIN", "SCRAM-SHA-256"), null)),
                 true,
                 Set.of("User:admin"),
                 false,
-                new SecurityConfig.BootstrapUser("admin", "initial"),
+                new SecurityConfig.BootstrapUser("admin", "initial", isBootstrapEnabled),
                 new SecurityConfig.Limits(
                         LIMITS.maxConnectionCount(),
                         LIMITS.maxConnectionCountPerAddress(),

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param topicDefaults the defaults of topic settings that the broker's file sets
  * @param acceptedMetadataVersion stored metadata versions up to this one are accepted if the controllers can no longer
  *     verify them
+ * @param bootstrapUser {@code sasl.bootstrap.user}
  */
 public record BrokerIdentity(
         int brokerId,
@@ -23,8 +24,9 @@ public record BrokerIdentity(
         int shardCount,
         @Nullable Long heapBytes,
         @Nullable Map<String, String> topicDefaults,
-        long acceptedMetadataVersion) {
-    /** For a broker that reports neither its heap nor its topic defaults. */
+        long acceptedMetadataVersion,
+        @Nullable String bootstrapUser) {
+    /** For a broker that reports no heap size, topic defaults or bootstrap user. */
     public BrokerIdentity(
             int brokerId,
             String clusterId,
@@ -32,6 +34,6 @@ public record BrokerIdentity(
             Map<String, Endpoint> listeners,
             Endpoint internalEndpoint,
             int shardCount) {
-        this(brokerId, clusterId, rack, listeners, internalEndpoint, shardCount, null, null, 0);
+        this(brokerId, clusterId, rack, listeners, internalEndpoint, shardCount, null, null, 0, null);
     }
 }

@@ -261,7 +261,8 @@ public final class BrokerLifecycle {
                             publisher.getAppliedImage().version(),
                             shutdown.isStarted(),
                             directories.getStatuses(),
-                            peerMonitor.createReport().addControllerProbeAge(controllerProber.getReportedAgeMs()));
+                            peerMonitor.createReport().addControllerProbeAge(controllerProber.getReportedAgeMs()),
+                            identity.bootstrapUser());
             return new Heartbeat(
                     verifier.getFormationId(),
                     getKnownVersion(),
@@ -325,7 +326,7 @@ public final class BrokerLifecycle {
                 lastFencedTimeNanos = loop.getClock().getMonotonicNanos();
             }
             update.applyTo(metadata);
-            if (phase == Phase.LOADING_METADATA) {
+            if (phase == Phase.LOADING_METADATA && verifier.isClusterVersionKnown()) {
                 phase = Phase.REGISTERING;
                 registrar.sendRegistration();
             }

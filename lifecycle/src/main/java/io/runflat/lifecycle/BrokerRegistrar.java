@@ -9,6 +9,7 @@ import io.runflat.control.log.CommittedMetadata;
 import io.runflat.control.protocol.DirectoryStatus;
 import io.runflat.control.protocol.RegisterBrokerRequest;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +72,14 @@ final class BrokerRegistrar {
         }
         if (directories.haveAllFailed()) {
             onFatalError.accept("Every directory of log.dirs has failed");
+            return;
+        }
+        int clusterVersion = metadata.getState().getClusterVersion();
+        if (clusterVersion < ClusterVersion.OLDEST_SUPPORTED) {
+            onFatalError.accept(
+                    "A rolling upgrade requires cluster version " + ClusterVersion.OLDEST_SUPPORTED
+                            + ", but the cluster has version " + clusterVersion
+                            + ". Start this broker with release 0.3.0, and start or unregister the missing nodes until the version rises. No data was changed.");
             return;
         }
         BrokerInfo previous = metadata.getState().findBroker(identity.brokerId());

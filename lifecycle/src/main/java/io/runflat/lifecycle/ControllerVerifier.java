@@ -6,6 +6,7 @@ import io.runflat.control.log.CommittedMetadata;
 import io.runflat.control.log.VersionStamp;
 import io.runflat.control.protocol.ControllerStatus;
 import io.runflat.control.protocol.Heartbeat;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.storage.DataDirectory;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ final class ControllerVerifier {
     private final List<VersionStamp> storedStamps;
     private final long storedVersion;
     private long formationId;
+    private long controllerVersion;
     private @Nullable Long nextReportMs;
 
     ControllerVerifier(
@@ -70,10 +72,17 @@ final class ControllerVerifier {
                         metadata.getVersion() >= storedVersion ? storedVersion : 0));
     }
 
+    /** An unsupported cluster version may be outdated, because a controller reuses a snapshot for several versions. */
+    boolean isClusterVersionKnown() {
+        return metadata.getState().getClusterVersion() >= ClusterVersion.OLDEST_SUPPORTED
+                || metadata.getVersion() >= controllerVersion;
+    }
+
     boolean acceptController(int nodeId, ControllerStatus status) {
         String mismatch = findMismatch(status);
         if (mismatch == null && status.historyRejection() == null && status.metadataVersion() >= storedVersion) {
             formationId = status.formationId();
+            controllerVersion = status.metadataVersion();
             nextReportMs = null;
             return true;
         }

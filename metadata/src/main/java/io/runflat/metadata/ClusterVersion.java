@@ -1,24 +1,26 @@
 package io.runflat.metadata;
 
-/**
- * The levels of behavior that every node of a cluster supports. A node supports a cluster version if it speaks the
- * internal protocol of the same number.
- */
+import io.runflat.common.Release;
+
+/** The levels of behavior that every node of a cluster supports. Each node states its highest one in the handshake. */
 public final class ClusterVersion {
     /** The version of stored metadata that has no {@link MetadataRecord.ClusterVersionChange}. */
     public static final int INITIAL = 1;
 
-    /** Adds the records, messages and rules of release 0.3.0, by which nodes act only on confirmed decisions. */
-    public static final int CONFIRMED_DECISIONS = 3;
+    /** The version of release 0.3.0. A controller raises a lower stored one before its first decision. */
+    public static final int OLDEST_SUPPORTED = 3;
 
     /** The version of release 0.4.0. Each feature that it adds has a named level below. */
-    public static final int LATEST = 4;
+    public static final int LATEST = Release.MAX_CLUSTER_VERSION;
 
     /** An operator lists the brokers of an accepted loss of metadata, and chooses among divergent logs. */
     public static final int OPERATOR_CHOICES = 4;
 
     /** Adds the cluster time, by which records and committed offsets expire. */
     public static final int CLUSTER_TIME = 4;
+
+    /** The metadata keeps each deletion of a bootstrap user. */
+    public static final int BOOTSTRAP_USERS = 4;
 
     private ClusterVersion() {}
 }

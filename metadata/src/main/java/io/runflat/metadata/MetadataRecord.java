@@ -16,9 +16,18 @@ import org.jspecify.annotations.Nullable;
  * is a list of records. A new kind of metadata is a new record with the next tag.
  */
 public sealed interface MetadataRecord {
-    /** The first record of a cluster. */
+    /**
+     * The first record of a cluster.
+     *
+     * @param clusterVersion at the formation; null if a release before 0.4.0 wrote this record
+     */
     @WireTag(1)
-    record Formation(long formationId, String clusterId) implements MetadataRecord {}
+    record Formation(
+            long formationId, String clusterId, @Nullable Integer clusterVersion) implements MetadataRecord {
+        public Formation(long formationId, String clusterId) {
+            this(formationId, clusterId, null);
+        }
+    }
 
     /**
      * Adds or replaces a broker.
@@ -146,6 +155,10 @@ public sealed interface MetadataRecord {
     /** Adds or replaces a credential, or removes it if {@code credential} is null. */
     @WireTag(22)
     record Credential(ScramCredential.Key key, @Nullable ScramCredential credential) implements MetadataRecord {}
+
+    /** Records a broker's {@code sasl.bootstrap.user} for good. Requires {@link ClusterVersion#BOOTSTRAP_USERS}. */
+    @WireTag(60)
+    record BootstrapUser(String name) implements MetadataRecord {}
 
     /** Adds or replaces a quota, or removes it if {@code bytesPerSecond} is null. */
     @WireTag(23)

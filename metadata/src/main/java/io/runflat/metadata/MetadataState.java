@@ -72,6 +72,7 @@ public final class MetadataState {
             case MetadataRecord.AclAddition addition -> security.addAcl(addition.acl());
             case MetadataRecord.AclRemoval removal -> security.removeAcl(removal.acl());
             case MetadataRecord.Credential change -> security.setCredential(change.key(), change.credential());
+            case MetadataRecord.BootstrapUser user -> security.addBootstrapUser(user.name());
             case MetadataRecord.Quota change -> security.setQuota(change.key(), change.bytesPerSecond());
         }
     }

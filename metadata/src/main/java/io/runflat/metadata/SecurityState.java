@@ -33,6 +33,10 @@ public final class SecurityState {
     /** In the order of their last deletion. */
     private final SequencedSet<String> deletedUsers = new LinkedHashSet<>();
 
+    /** The deletion of such a user is never evicted, since it disables the bootstrap password. */
+    private final SortedSet<String> bootstrapUsers = new TreeSet<>();
+
+    private boolean mayLackDeletedUsers;
     private SecurityImage lastImage = SecurityImage.EMPTY;
     private boolean aclsChanged;
     private boolean credentialsChanged;
@@ -51,10 +55,26 @@ public final class SecurityState {
         if (credential == null) {
             deletedUsers.addLast(key.user());
             if (deletedUsers.size() > MAX_DELETED_USER_COUNT) {
-                deletedUsers.removeFirst();
+                deletedUsers.stream()
+                        .filter(user -> !bootstrapUsers.contains(user))
+                        .findFirst()
+                        .ifPresent(deletedUsers::remove);
             }
         }
         credentialsChanged = true;
+    }
+
+    public void addBootstrapUser(String user) {
+        bootstrapUsers.add(user);
+    }
+
+    public boolean isBootstrapUser(String user) {
+        return bootstrapUsers.contains(user);
+    }
+
+    /** {@code clusterVersion} is the one at which the cluster was formed, or null for one below 4. */
+    public void setFormationVersion(@Nullable Integer clusterVersion) {
+        mayLackDeletedUsers = clusterVersion == null || clusterVersion < ClusterVersion.BOOTSTRAP_USERS;
     }
 
     public void setQuota(QuotaKey key, @Nullable Long bytesPerSecond) {
@@ -66,6 +86,7 @@ public final class SecurityState {
     public List<MetadataRecord> createRecords() {
         List<MetadataRecord> records = new ArrayList<>();
         acls.forEach(acl -> records.add(new MetadataRecord.AclAddition(acl)));
+        bootstrapUsers.forEach(user -> records.add(new MetadataRecord.BootstrapUser(user)));
         deletedUsers.forEach(user -> records.add(
                 new MetadataRecord.Credential(new ScramCredential.Key(user, ScramMechanism.SHA_256), null)));
         credentials.forEach((key, credential) -> records.add(new MetadataRecord.Credential(key, credential)));
@@ -99,7 +120,8 @@ public final class SecurityState {
                 quotasChanged ? Collections.unmodifiableSortedMap(new TreeMap<>(quotas)) : lastImage.quotas(),
                 credentialsChanged
                         ? Collections.unmodifiableSet(new LinkedHashSet<>(deletedUsers))
-                        : lastImage.deletedUsers());
+                        : lastImage.deletedUsers(),
+                mayLackDeletedUsers);
         aclsChanged = false;
         credentialsChanged = false;
         quotasChanged = false;

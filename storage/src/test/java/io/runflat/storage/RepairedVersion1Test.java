@@ -1,53 +1,28 @@
 package io.runflat.storage;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static io.runflat.storage.Version1Directory.FIRST_OFFSET_OF_SECOND_BLOCK;
+import static io.runflat.storage.Version1Directory.createBatches;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.LongStream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/**
- * Opens a directory that format version 1 has repaired in place, with {@link StorageConfig#createTiny}. Timestamps
- * equal offsets. Log 0 has references to repair files, and log 1 a filler below its start offset. Log 2 has
- * placeholders at offsets 10, 50 and 61: in a segment, in the checkpoint and in the WAL. Each names a producer whose ID
- * is that offset.
- */
+/** Opens the {@link Version1Directory} without the scrub, which would rewrite its segments. */
 final class RepairedVersion1Test {
-    private static final long FIRST_OFFSET_OF_SECOND_BLOCK = 30;
 
     private final SimulatedStorage storage = new SimulatedStorage(5);
 
     @BeforeEach
     void extractDirectory() throws IOException {
-        try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream("repaired-version-1.zip"))) {
-            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-                if (!entry.isDirectory()) {
-                    Path path = SimulatedStorage.PATH.resolve(entry.getName());
-                    storage.fileSystem.createDirectories(path.getParent());
-                    try (FileHandle file = storage.fileSystem.openFile(path, FileSystem.OpenMode.BUFFERED)) {
-                        file.write(ByteBuffer.wrap(zip.readAllBytes()), 0);
-                        file.sync();
-                    }
-                    storage.fileSystem.syncDirectory(path.getParent());
-                    storage.fileSystem.syncAncestors(path.getParent());
-                }
-            }
-        }
-        storage.config = storage.config.withScrub(new StorageConfig.Scrub(1 << 20, 500));
+        Version1Directory.extractTo(storage);
     }
 
     @Test
@@ -122,19 +97,12 @@ final class RepairedVersion1Test {
         assertForeignBlockIsNotServed(FIRST_OFFSET_OF_SECOND_BLOCK, timestampShiftMs);
     }
 
-    /** Every file is then exactly what version 1 would have written for the foreign records. */
-    @Test
-    @ExpectedToFail(value = "foreign-block-in-old-segment", withExceptions = AssertionError.class)
-    void foreignBlockWithEqualTimestampsThatCutsNoBatchIsNotServed() throws IOException {
-        assertForeignBlockIsNotServed(FIRST_OFFSET_OF_SECOND_BLOCK, 0);
-    }
-
     /** An earlier release began a repair at the corrupt batch, and not at the index entry before it. */
     @Test
     void batchesBeforeAReplacedRangeStayReadable() throws IOException {
         storage.repairRange(storage.startDirectory().findLog(2), createBatches(35, 41, 200));
         storage.closeDirectory();
-        storage.fileSystem.corruptByte(findSegmentOfLog2(), 5_200);
+        storage.fileSystem.corruptByte(Version1Directory.findSegment(storage, 2, 0), 5_200);
 
         assertThat(storage.readToEnd(storage.startDirectory().findLog(2), 20))
                 .isEqualTo(TestBatch.encodeBatches(createBatches(20, 50, 200)));
@@ -160,36 +128,16 @@ final class RepairedVersion1Test {
         return sizeBytes;
     }
 
-    private Path findSegmentOfLog2() {
-        return storage.listFiles(".log").stream()
-                .filter(file -> file.toString().contains(SimulatedStorage.getPartitionId(2) + "_0_"))
-                .findFirst()
-                .orElseThrow();
-    }
-
     private void assertForeignBlockIsNotServed(long firstForeignOffset, long timestampShiftMs) throws IOException {
         assertForeignBatchesAreNotServed(
                 FileSystem.BLOCK_SIZE, FileSystem.BLOCK_SIZE, firstForeignOffset, timestampShiftMs);
     }
 
-    /** Overwrites a byte range with that of a segment whose batches differ from {@code firstForeignOffset} on. */
     private void assertForeignBatchesAreNotServed(
             int position, int sizeBytes, long firstForeignOffset, long timestampShiftMs) throws IOException {
-        Path segment = findSegmentOfLog2();
+
         List<TestBatch> batches = createBatches(20, 50, 200);
-        String content = new String(DirectoryImage.readFile(storage, segment), ISO_8859_1);
-        for (TestBatch batch : createBatches(firstForeignOffset, 50, 200)) {
-            TestBatch foreignBatch =
-                    new TestBatch(1, batch.baseOffset(), 1, 200, batch.timestampMs() + timestampShiftMs, -1, 7);
-            content = content.replace(
-                    new String(batch.toBytes(), ISO_8859_1), new String(foreignBatch.toBytes(), ISO_8859_1));
-        }
-        try (FileHandle file = storage.fileSystem.openFile(segment, FileSystem.OpenMode.BUFFERED)) {
-            file.write(
-                    ByteBuffer.wrap(content.getBytes(ISO_8859_1), position, sizeBytes)
-                            .slice(),
-                    position);
-        }
+        Version1Directory.writeForeignBytes(storage, position, sizeBytes, firstForeignOffset, timestampShiftMs);
 
         PartitionLog log = storage.startDirectory().findLog(2);
 
@@ -203,22 +151,6 @@ final class RepairedVersion1Test {
 
     private void checkLogs() {
         assertThat(storage.listFiles(".repair")).hasSize(2);
-        storage.assertLogEndsWith(storage.findLog(0), createBatches(0, 70, 1_100));
-        storage.assertLogEndsWith(storage.findLog(1), createBatches(5, 30, 200));
-        PartitionLog log = storage.findLog(2);
-        for (long offset : List.of(10, 50, 61)) {
-            assertThat(storage.readOnce(log, offset, 1_000, Unpooled.buffer())).isEqualTo(ReadStatus.LOST);
-            assertThat(log.getProducerHistory().containsProducer(offset)).isTrue();
-        }
-        assertThat(storage.readToEnd(log, 20)).isEqualTo(TestBatch.encodeBatches(createBatches(20, 50, 200)));
-        assertThat(storage.readToEnd(log, 60)).isEqualTo(TestBatch.encodeBatches(createBatches(60, 61, 200)));
-        storage.assertLogEndsWith(log, createBatches(71, 72, 200));
-        assertThat(storage.directory.getDamagedPartitions()).containsExactly(SimulatedStorage.getPartitionId(2));
-    }
-
-    private static List<TestBatch> createBatches(long startOffset, long endOffset, int sizeBytes) {
-        return LongStream.range(startOffset, endOffset)
-                .mapToObj(offset -> new TestBatch(1, offset, 1, sizeBytes, offset, -1, -1))
-                .toList();
+        Version1Directory.assertLogsAreWhole(storage);
     }
 }

@@ -2,7 +2,6 @@ package io.runflat.control.log;
 
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import java.util.ArrayList;
@@ -89,9 +88,7 @@ public final class MetadataWriter {
 
     /** Adds an entry, by which a recovered log proves the current commits; see {@link LogSummary#conflictsWith}. */
     public void recordCommittedVersion() {
-        if (state.getClusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS) {
-            advanceVersion();
-        }
+        advanceVersion();
     }
 
     /**
@@ -119,16 +116,13 @@ public final class MetadataWriter {
 
     private void appendBatch(long acceptedLossVersion) {
         appendedVersion++;
-        CommittedMetadata.Origin origin = null;
-        if (state.getClusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS) {
-            origin = new CommittedMetadata.Origin(
-                    branchId,
-                    committed.getVersion(),
-                    acceptedLossVersion,
-                    findAdminConnectionId(),
-                    adminChanges.isEmpty() ? null : adminChanges);
-            history = history.addEntry(term, new VersionStamp(appendedVersion, branchId));
-        }
+        CommittedMetadata.Origin origin = new CommittedMetadata.Origin(
+                branchId,
+                committed.getVersion(),
+                acceptedLossVersion,
+                findAdminConnectionId(),
+                adminChanges.isEmpty() ? null : adminChanges);
+        history = history.addEntry(term, new VersionStamp(appendedVersion, branchId));
         byte[] entry = committed.proposeEntry(state.getClusterVersion(), term, appendedVersion, batch, origin);
         batch = new ArrayList<>();
         batchIndexesByPartition = new HashMap<>();

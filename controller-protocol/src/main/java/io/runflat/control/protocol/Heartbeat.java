@@ -52,6 +52,7 @@ public record Heartbeat(
     /**
      * @param position the last entry of the metadata log that the broker has received
      * @param appliedVersion the last image that is in effect, or 0 while the broker starts
+     * @param bootstrapUser {@code sasl.bootstrap.user}
      */
     public record BrokerStatus(
             int brokerId,
@@ -60,5 +61,17 @@ public record Heartbeat(
             long appliedVersion,
             boolean shuttingDown,
             List<DirectoryStatus> directories,
-            @Nullable HealthReport health) {}
+            @Nullable HealthReport health,
+            @Nullable String bootstrapUser) {
+        public BrokerStatus(
+                int brokerId,
+                long brokerEpoch,
+                MetadataLog.Position position,
+                long appliedVersion,
+                boolean shuttingDown,
+                List<DirectoryStatus> directories,
+                @Nullable HealthReport health) {
+            this(brokerId, brokerEpoch, position, appliedVersion, shuttingDown, directories, health, null);
+        }
+    }
 }

@@ -11,6 +11,7 @@ import io.runflat.control.protocol.DeleteAclsRequest;
 import io.runflat.control.protocol.Outcome;
 import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.controller.validation.RejectionException;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.SecurityState;
 import io.runflat.metadata.security.Acl;
@@ -178,6 +179,13 @@ public final class SecurityControl {
                                 replaced == null
                                         ? Long.valueOf(writer.getAppendedVersion() + 1)
                                         : replaced.creationVersion()));
+    }
+
+    /** Records the {@code sasl.bootstrap.user} of a broker, so that a deletion of that user is never evicted. */
+    public void addBootstrapUser(String user) {
+        if (writer.getState().getClusterVersion() >= ClusterVersion.BOOTSTRAP_USERS && !state.isBootstrapUser(user)) {
+            writer.writeRecord(new MetadataRecord.BootstrapUser(user));
+        }
     }
 
     public Outcome.Response alterQuotas(AlterQuotasRequest request, ClusterCapacity capacity) {

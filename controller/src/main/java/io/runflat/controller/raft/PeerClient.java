@@ -92,7 +92,7 @@ final class PeerClient {
     /** A peer that has never answered counts as one of the previous release. */
     int getSupportedClusterVersion() {
         return config.getPeerIds().stream()
-                .mapToInt(peerId -> clusterVersionsByPeerId.getOrDefault(peerId, ClusterVersion.CONFIRMED_DECISIONS))
+                .mapToInt(peerId -> clusterVersionsByPeerId.getOrDefault(peerId, ClusterVersion.OLDEST_SUPPORTED))
                 .reduce(ClusterVersion.LATEST, Math::min);
     }
 

@@ -92,7 +92,7 @@ public final class RatisMetadataLog implements MetadataLog {
     @Override
     public int getSupportedClusterVersion() {
         QuorumMember currentMember = member;
-        return currentMember == null ? ClusterVersion.CONFIRMED_DECISIONS : currentMember.getSupportedClusterVersion();
+        return currentMember == null ? ClusterVersion.OLDEST_SUPPORTED : currentMember.getSupportedClusterVersion();
     }
 
     @Override

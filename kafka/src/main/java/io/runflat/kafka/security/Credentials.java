@@ -24,7 +24,7 @@ record Credentials(ClusterImage image, SecurityConfig.@Nullable BootstrapUser bo
     ScramCredential findCredential(String user, ScramMechanism mechanism) {
         if (bootstrapUser != null
                 && bootstrapUser.name().equals(user)
-                && !image.security().deletedUsers().contains(user)
+                && bootstrapUser.isAllowedBy(image.security())
                 && findStoredMechanism(user).isEmpty()) {
             ScramCredential decoy = createDecoy(user, mechanism);
             return ScramKeys.deriveCredential(

@@ -1,9 +1,11 @@
 package io.runflat.kafka.security;
 
 import io.runflat.metadata.security.AclSet;
+import io.runflat.metadata.security.SecurityImage;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +38,19 @@ public record SecurityConfig(
         }
     }
 
-    /** Can log in until a credential is first stored for {@code name}. */
-    public record BootstrapUser(String name, String password) {
+    /**
+     * Can log in until a credential is first stored for {@code name}.
+     *
+     * @param isEnabled {@code sasl.bootstrap.enable}, or null if it is not set
+     */
+    public record BootstrapUser(
+            String name, String password, @Nullable Boolean isEnabled) {
+        /** Without the setting, the metadata must prove that no credential of this user was deleted. */
+        boolean isAllowedBy(SecurityImage image) {
+            return Objects.requireNonNullElse(isEnabled, !image.mayLackDeletedUsers())
+                    && !image.deletedUsers().contains(name);
+        }
+
         @Override
         public String toString() {
             return name;

@@ -18,7 +18,7 @@ import java.util.List;
 class SaslFuzzTest extends FuzzTest {
     private static final String PASSWORD = "secret";
     private static final Credentials CREDENTIALS = new Credentials(
-            ClusterImage.EMPTY, new SecurityConfig.BootstrapUser("admin", PASSWORD), new ParameterForms());
+            ClusterImage.EMPTY, new SecurityConfig.BootstrapUser("admin", PASSWORD, null), new ParameterForms());
     private static final int PLAIN_SELECTOR = ScramMechanism.values().length;
 
     @Override

@@ -9,12 +9,22 @@ import java.util.SortedMap;
  *
  * @param quotas bytes per second
  * @param deletedUsers the users of which a credential was deleted, whether or not they have one now
+ * @param mayLackDeletedUsers whether the cluster was formed by a release that can have dropped deleted users
  */
 public record SecurityImage(
         AclSet acls,
         SortedMap<ScramCredential.Key, ScramCredential> credentials,
         SortedMap<QuotaKey, Long> quotas,
-        Set<String> deletedUsers) {
+        Set<String> deletedUsers,
+        boolean mayLackDeletedUsers) {
     public static final SecurityImage EMPTY =
             new SecurityImage(AclSet.EMPTY, Collections.emptySortedMap(), Collections.emptySortedMap(), Set.of());
+
+    public SecurityImage(
+            AclSet acls,
+            SortedMap<ScramCredential.Key, ScramCredential> credentials,
+            SortedMap<QuotaKey, Long> quotas,
+            Set<String> deletedUsers) {
+        this(acls, credentials, quotas, deletedUsers, /* mayLackDeletedUsers= */ false);
+    }
 }

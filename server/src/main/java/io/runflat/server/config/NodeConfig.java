@@ -132,7 +132,8 @@ public final class NodeConfig {
                 values.getValue(Settings.SHARD_COUNT),
                 Runtime.getRuntime().maxMemory(),
                 createTopicDefaults().settings(),
-                values.getValue(Settings.ACCEPTED_UNVERIFIED_METADATA_VERSION));
+                values.getValue(Settings.ACCEPTED_UNVERIFIED_METADATA_VERSION),
+                values.findValue(SecuritySettings.BOOTSTRAP_USER).orElse(null));
         return new BrokerNodeConfig(
                 identity,
                 voters,

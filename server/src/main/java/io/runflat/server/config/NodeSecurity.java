@@ -186,7 +186,11 @@ public final class NodeSecurity {
                         || policies.values().stream().anyMatch(SecurityConfig.Listener::isAuthenticating),
                 getSuperUsers(),
                 values.getValue(SecuritySettings.ALLOW_IF_NO_ACL),
-                user.map(name -> new SecurityConfig.BootstrapUser(name, password.orElseThrow()))
+                user.map(name -> new SecurityConfig.BootstrapUser(
+                                name,
+                                password.orElseThrow(),
+                                values.findValue(SecuritySettings.BOOTSTRAP_ENABLE)
+                                        .orElse(null)))
                         .orElse(null),
                 new SecurityConfig.Limits(
                         maxConnectionCount,

@@ -134,6 +134,12 @@ final class SecuritySettings {
             "A user who can log in with `sasl.bootstrap.password` until a credential is first stored for that name.");
     static final Setting<String> BOOTSTRAP_PASSWORD =
             define("sasl.bootstrap.password", BROKER, SECRET, null, "The password of `sasl.bootstrap.user`.");
+    static final Setting<Boolean> BOOTSTRAP_ENABLE = define(
+            "sasl.bootstrap.enable",
+            BROKER,
+            ValueFormat.BOOLEAN,
+            null,
+            "Whether `sasl.bootstrap.password` applies. Default: only in a cluster that 0.4.0 or a later release has formed, since earlier ones can forget a deleted user.");
     static final Setting<Integer> MAX_RECEIVE_SIZE = define(
             "sasl.server.max.receive.size",
             BROKER,

@@ -60,7 +60,7 @@ final class RecoveredDirectory implements DataDirectory {
     private volatile Identity identity;
     private volatile List<Integer> knownBrokerIds;
     private volatile boolean started;
-    private volatile boolean spareSpace;
+
     private @Nullable CompletableFuture<Void> closed;
     private long lastRewriteMs;
     private boolean hasStartedWalScrub;
@@ -345,12 +345,12 @@ final class RecoveredDirectory implements DataDirectory {
                 + services.segmentFiles().getSharedFiles().getCopyReserveBytes();
         long usableBytes = context.fileSystem().getUsableBytes(context.path());
         context.status().recordSpaceCheck(usableBytes < requiredBytes);
-        spareSpace = usableBytes >= requiredBytes + reserveBytes;
+        context.status().setSpareSpace(usableBytes >= requiredBytes + reserveBytes);
     }
 
     @Override
     public boolean hasSpareSpace() {
-        return spareSpace;
+        return context.status().hasSpareSpace();
     }
 
     private CheckpointSummary createSummary(WalCursor replayStart, SharedFileRange sharedFiles) {

@@ -20,6 +20,7 @@ public final class DirectoryIoStatus {
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final AtomicInteger remainingFullChecks = new AtomicInteger();
     private volatile boolean full;
+    private volatile boolean spareSpace;
     private volatile boolean degraded;
     private volatile boolean closed;
 
@@ -76,6 +77,15 @@ public final class DirectoryIoStatus {
     public void recordSpaceCheck(boolean belowReserve) {
         boolean recentError = remainingFullChecks.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
         setFull(belowReserve || recentError);
+    }
+
+    /** See {@link io.runflat.storage.DataDirectory#hasSpareSpace}. */
+    public boolean hasSpareSpace() {
+        return spareSpace;
+    }
+
+    public void setSpareSpace(boolean value) {
+        spareSpace = value;
     }
 
     public void setDegraded(boolean value) {

@@ -131,6 +131,21 @@ final class RangeTracker implements LogRanges {
                 log, damage, purgeGuard, new OffsetRange(startOffset, endOffset), workClass, this::publishReplacement);
     }
 
+    /**
+     * Returns a writer for an unchanged copy of {@code source}. It replaces nothing once a part of that is replaced.
+     */
+    RangeWriter createCopyWriter(Extent source, OffsetRange range) {
+        return new ReplacementWriter(log, damage, purgeGuard, range, WorkClass.SCRUB, (replacement, onDurable) -> {
+            if (log.containsExtent(source)) {
+                CodeProbes.recordHit("storage.segment_rewritten");
+                publishReplacement(replacement, onDurable);
+            } else {
+                log.shard.services.segmentFiles().deleteSegments(List.of(replacement.segment()));
+                onDurable.run();
+            }
+        });
+    }
+
     @Override
     public int measureValidPrefix(ByteBuf data, OffsetRange range) {
         return SegmentWriter.measureValidPrefix(

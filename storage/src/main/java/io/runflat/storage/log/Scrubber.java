@@ -17,8 +17,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Verifies the segments and indexes of one shard in the background. A pass visits each log once, the least recently
- * scrubbed first, so a restart continues where the last process stopped. Owned by the shard's event loop.
+ * Verifies the segments and indexes of one shard in the background, and rewrites the segments without trailers. A pass
+ * visits each log once, the least recently scrubbed first, so a restart continues where the last process stopped. Owned
+ * by the shard's event loop.
  */
 final class Scrubber {
     /** The progress that a crash may lose. */
@@ -122,6 +123,7 @@ final class Scrubber {
         private @Nullable Extent currentExtent;
         private @Nullable IndexEntry cursor;
         private boolean rebuildsIndex;
+        private long rewriteOffset;
 
         LogScan(WalBackedLog log) {
             this.log = log;
@@ -133,7 +135,7 @@ final class Scrubber {
             long offset = Math.max(integrity.scrubOffset, log.state.getFirstBatchOffset());
             Extent extent = log.core.isClosed() ? null : log.state.extents.findNextHeldExtent(offset);
             if (extent == null || Math.max(offset, extent.startOffset()) >= endOffset) {
-                finishScan();
+                rewriteOrFinish();
                 return;
             }
             if (currentExtent == null
@@ -181,6 +183,21 @@ final class Scrubber {
                 persistedMs = shard.getTickTimeMs();
                 log.core.recordIntegrityChange();
             }
+        }
+
+        /** Follows the verification, which has found the damage that a rewrite must leave out. */
+        private void rewriteOrFinish() {
+            SegmentRewrite rewrite = SegmentRewrite.findNext(log, pacer, rewriteOffset);
+            if (rewrite == null) {
+                finishScan();
+                return;
+            }
+            rewriteOffset = rewrite.getEndOffset();
+            stepRunning = true;
+            rewrite.start(() -> {
+                stepRunning = false;
+                Scrubber.this.startStep();
+            });
         }
 
         /** A log without segments causes no WAL entry. */
