@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -51,19 +51,27 @@ class LinearizabilityIT {
     private final AtomicLong nextValue = new AtomicLong(1_000_000);
     private final Map<String, RegisterHistory> histories = new TreeMap<>();
     private final List<Runnable> clientLoops = new ArrayList<>();
+    private final List<SettingConnection> connections = new ArrayList<>();
     private volatile boolean running = true;
+
+    @AfterEach
+    void closeConnections() throws IOException {
+        for (SettingConnection connection : connections) {
+            connection.close();
+        }
+    }
 
     @Test
     void settingsAndOffsetsAreLinearizableUnderPausesAndElections() throws Exception {
         try (LocalCluster cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 3, 3)
                         .setProperty(node -> node.isBroker(), "num.shards", "2"));
                 RegisterWriters writers = new RegisterWriters(cluster, directory)) {
-            Admin reader = writers.createAdmin(READER_BROKER_ID);
-            reader.createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 3)))
+            Admin admin = writers.createAdmin(READER_BROKER_ID);
+            admin.createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 3)))
                     .all()
                     .get();
             for (int index = 0; index < REGISTER_COUNT_PER_KIND; index++) {
-                addSetting("topic-" + index, writers, reader, /* hasConcurrentWriters= */ index == 0);
+                addSetting("topic-" + index, cluster, writers, /* hasConcurrentWriters= */ index == 0);
                 addOffset("group-" + index, writers, /* hasConcurrentWriters= */ index == 0);
             }
             List<CompletableFuture<Void>> completions = clientLoops.stream()
@@ -71,7 +79,7 @@ class LinearizabilityIT {
                     .toList();
             try {
                 for (int index = 0; index < FAULT_COUNT; index++) {
-                    injectFault(cluster, reader, index);
+                    injectFault(cluster, admin, index);
                     Waits.sleepFor(Duration.ofMillis(random.nextInt(1_000, 2_500)));
                 }
             } finally {
@@ -121,23 +129,17 @@ class LinearizabilityIT {
         cluster.resumeNode(nodeId);
     }
 
-    private void addSetting(String topic, RegisterWriters writers, Admin reader, boolean hasConcurrentWriters)
+    private void addSetting(String topic, LocalCluster cluster, RegisterWriters writers, boolean hasConcurrentWriters)
             throws Exception {
-        reader.createTopics(List.of(new NewTopic(topic, 1, (short) 3))).all().get();
-        List<Writer> javaWriters =
-                Stream.of(1, 2, 3).map(writers::createJavaSettingWriter).toList();
-        var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        new JavaClients(cluster.getBootstrapServers()).createTopic(new NewTopic(topic, 1, (short) 3));
+        var reader = new SettingConnection(cluster.getNode(READER_BROKER_ID).port(), topic);
+        connections.add(reader);
         addRegister(
                 topic,
-                javaWriters,
+                Stream.of(1, 2, 3).map(writers::createJavaSettingWriter).toList(),
                 startLibrdkafka(writers, "set"),
                 hasConcurrentWriters,
-                () -> Long.parseLong(reader.describeConfigs(List.of(resource))
-                        .all()
-                        .get()
-                        .get(resource)
-                        .get("retention.ms")
-                        .value()));
+                reader::readValue);
     }
 
     private void addOffset(String groupId, RegisterWriters writers, boolean hasConcurrentWriters) throws IOException {

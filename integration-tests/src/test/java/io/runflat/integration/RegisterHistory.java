@@ -75,9 +75,18 @@ final class RegisterHistory {
             hasProgress = unordered.removeIf(version -> !hasPredecessor(version, remaining)
                     || remaining.stream().noneMatch(other -> !other.equals(version) && version.mustPrecede(other)));
         }
-        return unordered.stream()
-                .map(version -> "In a cycle of required orders: " + version)
+        List<String> pairs = unordered.stream()
+                .flatMap(first -> unordered.stream()
+                        .filter(second -> first.write.value() < second.write.value()
+                                && first.mustPrecede(second)
+                                && second.mustPrecede(first))
+                        .map(second -> "Each must precede the other: " + first + " and " + second))
                 .toList();
+        return !pairs.isEmpty()
+                ? pairs
+                : unordered.stream()
+                        .map(version -> "In a cycle of required orders: " + version)
+                        .toList();
     }
 
     private static boolean hasPredecessor(Version version, List<Version> versions) {

@@ -30,7 +30,7 @@ class RegisterHistoryTest {
         assertThat(history.findViolations()).isEmpty();
 
         history.addRead(1, 80, 90);
-        assertThat(history.findViolations()).hasSize(2);
+        assertThat(history.findViolations()).hasSize(1);
     }
 
     @Test

@@ -49,7 +49,7 @@ final class RegisterWriters implements AutoCloseable {
         this.directory = directory;
     }
 
-    /** Returns a client without retries. It sends its alterations to the one broker that it has connected to. */
+    /** Returns a client without retries. It sends its alterations to {@code brokerId} until that connection closes. */
     Admin createAdmin(int brokerId) {
         while (true) {
             Admin admin = Admin.create(Map.of("bootstrap.servers", getAddress(brokerId), "retries", 0));

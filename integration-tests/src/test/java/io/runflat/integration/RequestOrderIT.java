@@ -9,30 +9,15 @@ import io.runflat.local.Waits;
 import io.runflat.local.cluster.ClusterOptions;
 import io.runflat.local.cluster.LocalCluster;
 import io.runflat.local.cluster.Node;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.message.DescribeConfigsRequestData;
-import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
-import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
-import org.apache.kafka.common.message.RequestHeaderData;
-import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.RequestUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -62,8 +47,6 @@ class RequestOrderIT {
 
     @AutoClose
     private final RegisterWriters writers = new RegisterWriters(cluster, directory);
-
-    private final Admin admin = writers.createAdmin(2);
 
     @BeforeAll
     static void startCluster() throws Exception {
@@ -134,7 +117,7 @@ class RequestOrderIT {
 
         writeInEveryOrder(clients, GROUP_ID);
 
-        var offsets = admin.listConsumerGroupOffsets(GROUP_ID).partitionsToOffsetAndMetadata();
+        var offsets = writers.createAdmin(2).listConsumerGroupOffsets(GROUP_ID).partitionsToOffsetAndMetadata();
         assertThat(offsets.get().get(PARTITION).offset()).isEqualTo(lastValue);
     }
 
@@ -149,23 +132,23 @@ class RequestOrderIT {
         Writer other = writers.createJavaSettingWriter(2);
         long value = ++lastValue;
         try (TcpProxy proxy = new TcpProxy(cluster.getNode(1).port());
-                Socket socket = connectSocket(proxy.getPort())) {
+                var connection = new SettingConnection(proxy.getPort(), TOPIC)) {
             if (delayMs > 0) {
                 proxy.setDelay(Duration.ofMillis(delayMs));
-                sendRequest(socket, createAlteration(value));
+                connection.sendAlteration(value);
             }
             if (closes) {
-                socket.shutdownOutput();
+                connection.socket.shutdownOutput();
             }
             assertThat(other.writeValue(TOPIC, ++lastValue, TIMEOUT_MS)).isEqualTo(SUCCESS);
             if (delayMs == 0) {
-                sendRequest(socket, createAlteration(value));
+                connection.sendAlteration(value);
             }
             if (closes) {
-                socket.getInputStream().readAllBytes();
+                connection.socket.getInputStream().readAllBytes();
                 Waits.sleepFor(Duration.ofSeconds(1));
             } else {
-                assertThat(receiveAlterationError(socket)).isEqualTo(Errors.NONE);
+                assertThat(connection.receiveAlterationError()).isEqualTo(Errors.NONE);
             }
         }
         assertThat(readRetentionMs()).isEqualTo(isApplied ? value : lastValue);
@@ -183,13 +166,13 @@ class RequestOrderIT {
         long value = ++lastValue;
         long otherValue = ++lastValue;
         CompletableFuture<String> otherOutcome;
-        try (Socket socket = connectSocket(cluster.getNode(1).port())) {
+        try (var connection = new SettingConnection(cluster.getNode(1).port(), TOPIC)) {
             cluster.pauseNode(1);
             if (fillsWindow) {
-                sendRequest(socket, createDescription(10));
+                connection.fillReceiveWindow();
             }
             if (!isSentLast) {
-                sendRequest(socket, createAlteration(value));
+                connection.sendAlteration(value);
             }
             Waits.sleepFor(Duration.ofMillis(200));
             otherOutcome = CompletableFuture.supplyAsync(() -> other.writeValue(TOPIC, otherValue, TIMEOUT_MS));
@@ -197,14 +180,14 @@ class RequestOrderIT {
                 Waits.sleepFor(Duration.ofMillis(10));
             }
             if (isSentLast) {
-                sendRequest(socket, createAlteration(value));
+                connection.sendAlteration(value);
             }
             cluster.resumeNode(1);
             if (fillsWindow) {
-                receiveResponse(socket);
+                connection.receiveResponse();
             }
 
-            assertThat(receiveAlterationError(socket)).isEqualTo(Errors.NOT_CONTROLLER);
+            assertThat(connection.receiveAlterationError()).isEqualTo(Errors.NOT_CONTROLLER);
         }
         assertThat(otherOutcome.join()).isEqualTo(SUCCESS);
         assertThat(readRetentionMs()).isEqualTo(otherValue);
@@ -229,66 +212,9 @@ class RequestOrderIT {
         return Duration.ofNanos(minLatencyNanos);
     }
 
-    private long readRetentionMs() throws ExecutionException, InterruptedException {
-        var resource = new ConfigResource(ConfigResource.Type.TOPIC, TOPIC);
-        var config = admin.describeConfigs(List.of(resource)).all().get().get(resource);
-        return Long.parseLong(config.get("retention.ms").value());
-    }
-
-    /** Returns a socket that the broker has accepted. */
-    private static Socket connectSocket(int port) throws IOException {
-        Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
-        socket.setTcpNoDelay(true);
-        sendRequest(socket, createDescription(0));
-        receiveResponse(socket);
-        return socket;
-    }
-
-    /** The request has 30 kB per name. */
-    private static ApiMessage createDescription(int nameCount) {
-        return new DescribeConfigsRequestData()
-                .setResources(List.of(new DescribeConfigsRequestData.DescribeConfigsResource()
-                        .setResourceType(ConfigResource.Type.TOPIC.id())
-                        .setResourceName(TOPIC)
-                        .setConfigurationKeys(Stream.generate(() -> "x".repeat(30_000))
-                                .limit(nameCount)
-                                .toList())));
-    }
-
-    private static ApiMessage createAlteration(long retentionMs) {
-        var resource = new IncrementalAlterConfigsRequestData.AlterConfigsResource()
-                .setResourceType(ConfigResource.Type.TOPIC.id())
-                .setResourceName(TOPIC);
-        resource.configs()
-                .add(new IncrementalAlterConfigsRequestData.AlterableConfig()
-                        .setName("retention.ms")
-                        .setValue(Long.toString(retentionMs)));
-        var request = new IncrementalAlterConfigsRequestData();
-        request.resources().add(resource);
-        return request;
-    }
-
-    /** Uses the lowest version, whose headers have no tagged fields. */
-    private static void sendRequest(Socket socket, ApiMessage body) throws IOException {
-        short version = body.lowestSupportedVersion();
-        var header = new RequestHeaderData().setRequestApiKey(body.apiKey()).setRequestApiVersion(version);
-        ByteBuffer payload = RequestUtils.serialize(header, (short) 1, body, version);
-        socket.getOutputStream()
-                .write(ByteBuffer.allocate(Integer.BYTES + payload.remaining())
-                        .putInt(payload.remaining())
-                        .put(payload)
-                        .array());
-    }
-
-    /** Returns the body, which follows the correlation ID. */
-    private static ByteBuffer receiveResponse(Socket socket) throws IOException {
-        DataInputStream input = new DataInputStream(socket.getInputStream());
-        return ByteBuffer.wrap(input.readNBytes(input.readInt())).position(Integer.BYTES);
-    }
-
-    private static Errors receiveAlterationError(Socket socket) throws IOException {
-        var response =
-                new IncrementalAlterConfigsResponseData(new ByteBufferAccessor(receiveResponse(socket)), (short) 0);
-        return Errors.forCode(response.responses().getFirst().errorCode());
+    private static long readRetentionMs() throws IOException {
+        try (var connection = new SettingConnection(cluster.getNode(2).port(), TOPIC)) {
+            return connection.readValue();
+        }
     }
 }
