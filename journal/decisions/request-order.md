@@ -38,6 +38,10 @@ For delay in the network, the wait for a close stays, and `ClientProbe` adds the
   a held one. Brokers share no such queue: a client that changes one setting several times per second can keep failing another client's change of it.
 - A table of 4,096 offsets per coordinator would have delayed each commit of a larger group by 500 ms. Its capacity follows the store instead.
   It takes an estimated 35 to 75 bytes per offset on the coordinator, which `group.memory.bytes` does not count.
+- The probe first counted as acknowledged when no segment was in flight. With the broker's output dropped by a local packet filter, the byte is never in
+  flight, and a closed Java client's `retention.ms=1000` was applied. `tcpi_notsent_bytes` must be zero too.
+- The first linearizability run showed cycles in all three settings and in no offset. The Java client had spread the reads over all brokers, which
+  differ before an acknowledgment and after a fencing. The test now reads through one broker.
 - Followers were to record each replayed offset. One time for all foreign entries is enough, because clients reconnect after a move.
 
 ## Two wrong ages

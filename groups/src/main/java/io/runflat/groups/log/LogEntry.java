@@ -38,7 +38,7 @@ public sealed interface LogEntry {
      * A completed generation, either stable or without members.
      *
      * @param timestampMs no earlier than the last time at which the group became empty or gave up a topic
-     * @param generationStartMs the cluster time before which no member knew {@code generation}; null if unknown
+     * @param generationStartMs unused; only release 0.3.0 sets it
      */
     @WireTag(1)
     record Membership(

@@ -15,7 +15,6 @@ import io.runflat.groups.model.SyncResult;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +46,6 @@ final class Rebalancer {
 
     private GroupState state;
     private int generation;
-    private @Nullable Long generationStartMs;
     private String protocolType;
     private String protocolName;
     private String leaderId;
@@ -71,7 +69,6 @@ final class Rebalancer {
         this.phaseTimeout = new Timeout(context.loop());
         this.state = stored.members().isEmpty() ? GroupState.EMPTY : GroupState.STABLE;
         this.generation = stored.generation();
-        this.generationStartMs = stored.generationStartMs();
         this.protocolType = stored.protocolType();
         this.protocolName = stored.protocolName();
         this.leaderId = stored.leaderId();
@@ -223,8 +220,8 @@ final class Rebalancer {
                 !stored.isEmpty() && Subscriptions.includesTopicsOf(members.getAll(), protocolName, lastMembership);
         long timestampMs =
                 keepsTopics ? lastMembership.timestampMs() : context.clock().estimateWriteTimeMs();
-        Membership membership = new Membership(
-                groupId, generation, protocolType, protocolName, leaderId, stored, timestampMs, generationStartMs);
+        Membership membership =
+                new Membership(groupId, generation, protocolType, protocolName, leaderId, stored, timestampMs, null);
         long heapBytes = HeapEstimates.estimateMembership(membership);
         if (!stored.isEmpty() && !context.memory().admitGrowth(heapBytes - writtenBytes, false)) {
             context.loop().execute(() -> callback.accept(GroupError.MESSAGE_TOO_LARGE));
@@ -318,13 +315,8 @@ final class Rebalancer {
         }
     }
 
-    private void incrementGeneration() {
-        generation++;
-        generationStartMs = context.clock().estimateWriteTimeMs();
-    }
-
     private void startGeneration(List<Member> joined) {
-        incrementGeneration();
+        generation++;
         state = GroupState.COMPLETING_REBALANCE;
         assignmentReceived = false;
         protocolName = members.selectProtocol(protocolName);
@@ -340,7 +332,7 @@ final class Rebalancer {
     }
 
     private void startEmptyGeneration() {
-        incrementGeneration();
+        generation++;
         state = GroupState.EMPTY;
         protocolName = "";
         leaderId = "";

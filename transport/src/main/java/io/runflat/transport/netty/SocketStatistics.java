@@ -3,8 +3,9 @@ package io.runflat.transport.netty;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 
 /** Reads the kernel's state of a TCP socket. */
@@ -17,10 +18,18 @@ public final class SocketStatistics {
 
     private static final int TCP_ESTABLISHED = 1;
 
+    // Offsets in struct tcp_info. Netty's own accessor lacks the last field.
+    private static final int STATE_OFFSET = 0;
+    private static final int UNACKED_OFFSET = 24;
+    private static final int NOTSENT_BYTES_OFFSET = 144;
+
+    private static final RawUnixChannelOption TCP_INFO = new RawUnixChannelOption(
+            "TCP_INFO", /* level= */ 6, /* optname= */ 11, NOTSENT_BYTES_OFFSET + Integer.BYTES);
+
     private SocketStatistics() {}
 
     /**
-     * Returns whether the peer has acknowledged every transmitted segment, and has neither closed nor reset the
+     * Returns whether the peer has acknowledged all that the socket has accepted, and has neither closed nor reset the
      * connection. Without epoll, it returns whether {@code channel} is open.
      */
     public static boolean isOutputAcknowledged(Channel channel) {
@@ -28,8 +37,10 @@ public final class SocketStatistics {
             return channel.isOpen();
         }
         try {
-            EpollTcpInfo info = socket.tcpInfo();
-            return info.state() == TCP_ESTABLISHED && info.unacked() == 0;
+            ByteBuffer info = socket.config().getOption(TCP_INFO).clear();
+            return info.get(STATE_OFFSET) == TCP_ESTABLISHED
+                    && info.getInt(UNACKED_OFFSET) == 0
+                    && info.getInt(NOTSENT_BYTES_OFFSET) == 0;
         } catch (ChannelException _) {
             return false;
         }

@@ -9,6 +9,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.runflat.common.Endpoint;
 import io.runflat.common.SocketPollTracker;
 import java.net.InetAddress;
@@ -123,6 +125,28 @@ class InputAgeTest {
                 }
             }
             accepted.join().writeAndFlush(Unpooled.wrappedBuffer(new byte[1])).sync();
+
+            assertThat(SocketStatistics.isOutputAcknowledged(accepted.join())).isFalse();
+        }
+    }
+
+    /** No segment is in flight then. The same holds for output that a local packet filter drops. */
+    @Test
+    void outputBehindAClosedWindowIsNotAcknowledged() throws Exception {
+        CompletableFuture<EpollSocketChannel> accepted = new CompletableFuture<>();
+        try (SocketListener listener = SocketListener.bind(
+                        new Endpoint("127.0.0.1", 0),
+                        loop,
+                        List.of(loop),
+                        ByteBufAllocator.DEFAULT,
+                        channel -> accepted.complete((EpollSocketChannel) channel));
+                Socket _ = new Socket(InetAddress.getLoopbackAddress(), listener.getPort())) {
+            var _ = accepted.join().writeAndFlush(Unpooled.wrappedBuffer(new byte[1 << 20]));
+            EpollTcpInfo info;
+            do {
+                Thread.sleep(10);
+                info = accepted.join().tcpInfo();
+            } while (info.unacked() > 0 || info.backoff() == 0);
 
             assertThat(SocketStatistics.isOutputAcknowledged(accepted.join())).isFalse();
         }
