@@ -41,6 +41,9 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     /** Whether a read delivers its batches in one range, as the log does for those of one chunk. */
     boolean joinsBatches;
 
+    /** Whether each batch counts as one that a former leader has forwarded. */
+    boolean forwardsBatches;
+
     String followerReadRack;
 
     boolean renewsLease = true;
@@ -164,6 +167,9 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
             return;
         }
         origin.rejections().recordAcceptance(getId(), identity);
+        if (forwardsBatches) {
+            origin.client().markForwarded();
+        }
         if (getTopic().config().logAppendTime()) {
             RecordBatches.setLogAppendTime(source, index, LOG_APPEND_TIME_MS);
             callback.setLogAppendTime(LOG_APPEND_TIME_MS);

@@ -37,6 +37,7 @@ class ForwardingFuzzTest extends FuzzTest {
                                 Long.MAX_VALUE,
                                 cluster.leaderEpoch,
                                 7,
+                                0,
                                 1_000,
                                 false),
                         new Append(
@@ -46,6 +47,7 @@ class ForwardingFuzzTest extends FuzzTest {
                                 Long.MAX_VALUE,
                                 cluster.leaderEpoch,
                                 7,
+                                0,
                                 1_000,
                                 true),
                         new Announcement(3, TestCluster.PARTITION_ID, List.of(1, 2, 3)),

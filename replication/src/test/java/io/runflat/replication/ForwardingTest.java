@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Broker 1 has handed over to broker 2, and gets batches of a client that reverses its retries. */
 class ForwardingTest {
@@ -272,6 +273,22 @@ class ForwardingTest {
         assertThat(leader.readCommitted()).containsExactly(directValue, lateValue);
     }
 
+    /** A rebuilt retry has other bytes, so it looks like a new batch, whose records may be equal too. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 3})
+    void rebuiltRetryIsStoredInTheOrderOfArrival(long lastValue) {
+        for (TestBroker broker : List.of(formerLeader, leader)) {
+            broker.clientsReverseRetries = false;
+            broker.otherClientsForwarding = ForwardingPolicy.ALWAYS;
+        }
+        formerLeader.getClient(CONNECTION_ID).markOutputClosed();
+        assertRejectedAndStored(formerLeader.appendFromClient(1, CONNECTION_ID));
+        cluster.waitForResult(leader.appendFromClient(2, CONNECTION_ID));
+        cluster.waitForResult(leader.appendFromClient(lastValue, CONNECTION_ID));
+
+        assertThat(leader.readCommitted()).containsExactly(2L, lastValue);
+    }
+
     /** The retry of batch 1 arrives between batches 2 and 3, while the leader holds the connection's first batch. */
     @Test
     void newBatchDoesNotOvertakeOneThatWaitedForARetry() {
@@ -313,6 +330,31 @@ class ForwardingTest {
                 .map(result -> cluster.waitForResult(result).baseOffset)
                 .containsExactly(0L, 1L, 2L);
         assertThat(leader.readCommitted()).containsExactly(1L, 1L, 2L);
+    }
+
+    @Test
+    void forwardingForAnotherClientDoesNotDelayAnEstablishedConnection() {
+        sendBatch(leader, batch);
+        cluster.scheduler.runForMs(1_000);
+        cluster.waitForResult(formerLeader.appendFromClient(2, CONNECTION_ID + 1));
+        AppendResult direct = leader.appendFromClient(3, CONNECTION_ID);
+        cluster.scheduler.runForMs(20);
+
+        assertThat(direct.baseOffset).isEqualTo(2);
+    }
+
+    @Test
+    void directBatchWaitsUntilAnEarlierBacklogIsForwarded() {
+        long[] values = LongStream.rangeClosed(1, 300).toArray();
+        cluster.network.setSlowdown(formerLeader.endpoint, 3_000_000, 0);
+        List<AppendResult> forwarded = forwardValues(values);
+        AppendResult direct = leader.appendFromClient(301, CONNECTION_ID);
+        cluster.scheduler.runForMs(600);
+        assertThat(forwarded.getLast().isDone())
+                .as("the backlog outlasts a handover's wait")
+                .isFalse();
+
+        assertThat(cluster.waitForResult(direct).baseOffset).isEqualTo(300);
     }
 
     @Test

@@ -20,6 +20,12 @@ public final class MetadataRefreshTrigger {
     public static final int THROTTLE_TIME_MS = 2 * TRANSIT_TIME_MS;
 
     /**
+     * librdkafka doubles its reconnection backoff, up to 10 s, unless the connection has lasted for that long. Its
+     * batches are forwarded until then.
+     */
+    private static final long MIN_LIBRDKAFKA_CONNECTION_AGE_MS = 11_000;
+
+    /**
      * A client that lost its connections to all healthy brokers at once would send the refresh to the unresponsive one.
      */
     private static final int SPREAD_MS = 2_000;
@@ -82,7 +88,7 @@ public final class MetadataRefreshTrigger {
         }
         if (hasForwardedBatch && !hasThrottled) {
             hasThrottled = true;
-            loop.scheduleMs(TRANSIT_TIME_MS, () -> {
+            loop.scheduleMs(Math.max(TRANSIT_TIME_MS, getRemainingMinAgeMs()), () -> {
                 CodeProbes.recordHit("kafka.forwarded_producer_closed");
                 var _ = lingeringClose.start(true);
             });
@@ -109,6 +115,13 @@ public final class MetadataRefreshTrigger {
             case LIBRDKAFKA -> (hasFetched || hasProduced) && !connection.hasProducedWithoutAcks();
             case KAFKA_PYTHON, KAFKAJS, OTHER -> false;
         };
+    }
+
+    private long getRemainingMinAgeMs() {
+        long ageMs = loop.getClock().getMonotonicMs() - connection.getActivity().getOpenTimeMs();
+        return ClientSoftware.getSoftware(connection.getChannel()) == ClientSoftware.LIBRDKAFKA
+                ? MIN_LIBRDKAFKA_CONNECTION_AGE_MS - ageMs
+                : 0;
     }
 
     private void closeWhenIdle(boolean wasIdle) {

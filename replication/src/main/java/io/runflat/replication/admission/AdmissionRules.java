@@ -177,7 +177,7 @@ public final class AdmissionRules {
             }
             if (batch.isForwardable()
                     && races.mayHaveBatchesInTransit(batch, leader.getStartTimeMs())
-                    && canWait(batch, SHORT_WAIT_MS)) {
+                    && canWait(batch, LONG_WAIT_MS)) {
                 return Wait.FORWARDED_BATCHES;
             }
         } else if (isFromUnknownProducer(batch)

@@ -172,7 +172,8 @@ public final class AppendAdmission {
         if (batch.callback instanceof ForwardedAppend forwarded) {
             forwarded.reportPosition(
                     RecordBatches.getLeaderEpoch(batch.source, batch.index), baseOffset, logAppendTimeMs);
-            races.recordActivity();
+            races.recordForwardedBatch(batch.arrivalTimeMs - forwarded.request.ageMs());
+            tickTask.activate();
         } else if (batch.reversesRetries()) {
             races.recordDirectBatch(batch);
             tickTask.activate();

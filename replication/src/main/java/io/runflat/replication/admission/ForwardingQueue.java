@@ -163,8 +163,8 @@ final class ForwardingQueue {
     private void sendBatch(ForwardingClient target, IncomingBatch batch) {
         CodeProbes.recordHit("replication.batch_forwarded");
         AppendOrigin origin = Objects.requireNonNull(batch.origin);
-        int timeoutMs =
-                Math.clamp(origin.arrivalTimeMs() + origin.clientTimeoutMs() - getNowMs(), 0, MAX_COMMIT_TIMEOUT_MS);
+        int ageMs = Math.clamp(getNowMs() - origin.arrivalTimeMs(), 0, Integer.MAX_VALUE);
+        int timeoutMs = Math.clamp(origin.clientTimeoutMs() - ageMs, 0, MAX_COMMIT_TIMEOUT_MS);
         Attempt attempt = new Attempt(batch);
         attempts.add(attempt);
         lastProgressMs = shard.getTimeMs();
@@ -176,6 +176,7 @@ final class ForwardingQueue {
                         origin.metadataVersion(),
                         leaderEpoch,
                         batch.identity.checksum(),
+                        ageMs,
                         timeoutMs,
                         batch.wasAppended),
                 batch.source.slice(batch.index, batch.length),

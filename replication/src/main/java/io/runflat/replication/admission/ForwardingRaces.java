@@ -19,17 +19,26 @@ final class ForwardingRaces {
 
     private record DirectBatch(int checksum, long timeMs) {}
 
+    private record ForwardedBatch(long forwarderArrivalMs, long timeMs) {}
+
     private final ReplicaState replica;
     private final ArrayDeque<DirectBatch> directBatches = new ArrayDeque<>(0);
-    private long lastActivityMs = -RejectionHistory.TRANSIT_TIME_MS;
+
+    /** Of the last {@link #FIRST_BATCH_WAIT_MS}, those that reached their forwarder before every later one. */
+    private final ArrayDeque<ForwardedBatch> forwardedBatches = new ArrayDeque<>(0);
 
     ForwardingRaces(ReplicaState replica) {
         this.replica = replica;
     }
 
-    /** Records that a forwarded batch was accepted. */
-    void recordActivity() {
-        lastActivityMs = replica.getShard().getTimeMs();
+    /** {@code forwarderArrivalMs} is when the accepted batch reached its forwarder, in the shard's time. */
+    void recordForwardedBatch(long forwarderArrivalMs) {
+        removeExpired();
+        while (!forwardedBatches.isEmpty() && forwardedBatches.getLast().forwarderArrivalMs >= forwarderArrivalMs) {
+            forwardedBatches.removeLast();
+        }
+        forwardedBatches.add(
+                new ForwardedBatch(forwarderArrivalMs, replica.getShard().getTimeMs()));
     }
 
     /** Records a batch that was accepted from a client whose retries have the same bytes. */
@@ -45,7 +54,11 @@ final class ForwardingRaces {
         while (!directBatches.isEmpty() && directBatches.element().timeMs < thresholdMs) {
             directBatches.remove();
         }
-        return !directBatches.isEmpty();
+        long forwardedThresholdMs = replica.getShard().getTimeMs() - FIRST_BATCH_WAIT_MS;
+        while (!forwardedBatches.isEmpty() && forwardedBatches.element().timeMs < forwardedThresholdMs) {
+            forwardedBatches.remove();
+        }
+        return !directBatches.isEmpty() || !forwardedBatches.isEmpty();
     }
 
     /** A false match makes the leader reject a forwarded batch, whose retry is then stored. */
@@ -55,19 +68,20 @@ final class ForwardingRaces {
 
     /**
      * Returns whether earlier batches of this client may still be on their way via a peer. A client changes to this
-     * leader when it learns of the election, which can be minutes later, and its first batch here shows that.
+     * leader when it learns of the election, which can be minutes later, and its first batch here shows that. It waits
+     * for as long as forwarders deliver batches that reached them by then, or soon after.
      */
     boolean mayHaveBatchesInTransit(IncomingBatch batch, long epochStartMs) {
         long nowMs = replica.getShard().getTimeMs();
         boolean mayHaveChangedLeader = mayHaveFormerLeader() && nowMs < epochStartMs + STALE_METADATA_MS;
-        if (mayHaveChangedLeader && batch.origin != null) {
-            long firstArrivalMs =
-                    replica.getUnsequencedProducers().getFirstArrivalTimeMs(batch.origin.client(), batch.arrivalTimeMs);
-            if (nowMs <= firstArrivalMs + FIRST_BATCH_WAIT_MS) {
-                return true;
-            }
+        if (batch.origin == null || (!mayHaveChangedLeader && forwardedBatches.isEmpty())) {
+            return false;
         }
-        return nowMs < lastActivityMs + RejectionHistory.TRANSIT_TIME_MS;
+        long lastTransitMs = FIRST_BATCH_WAIT_MS
+                + replica.getUnsequencedProducers().getFirstArrivalTimeMs(batch.origin.client(), batch.arrivalTimeMs);
+        removeExpired();
+        return nowMs <= lastTransitMs
+                || (!forwardedBatches.isEmpty() && forwardedBatches.element().forwarderArrivalMs <= lastTransitMs);
     }
 
     /**

@@ -61,6 +61,7 @@ public final class ForwardingMessages {
      * @param leaderTimeMs from the response to a recent probe
      * @param metadataVersion the ACLs that allowed the batch are at least as new as this version
      * @param clientChecksum the batch's checksum before it got a LogAppendTime
+     * @param ageMs how long ago the batch reached the sender
      * @param timeoutMs how long the leader waits for the commit
      * @param wasAppended whether an earlier leader has appended it, at the epoch and offset in its header
      */
@@ -71,10 +72,11 @@ public final class ForwardingMessages {
             long metadataVersion,
             int leaderEpoch,
             int clientChecksum,
+            int ageMs,
             int timeoutMs,
             boolean wasAppended)
             implements Message {
-        private static final int SIZE = 3 * Long.BYTES + Fields.PARTITION_ID_SIZE + 3 * Integer.BYTES + Byte.BYTES;
+        private static final int SIZE = 3 * Long.BYTES + Fields.PARTITION_ID_SIZE + 4 * Integer.BYTES + Byte.BYTES;
 
         private static Append readFrom(ByteBuf message) {
             Fields.requireBytes(message, SIZE);
@@ -83,6 +85,7 @@ public final class ForwardingMessages {
                     Fields.readPartitionId(message),
                     message.readLong(),
                     message.readLong(),
+                    message.readInt(),
                     message.readInt(),
                     message.readInt(),
                     message.readInt(),
@@ -104,6 +107,7 @@ public final class ForwardingMessages {
                     .writeLong(metadataVersion)
                     .writeInt(leaderEpoch)
                     .writeInt(clientChecksum)
+                    .writeInt(ageMs)
                     .writeInt(timeoutMs)
                     .writeBoolean(wasAppended);
         }
