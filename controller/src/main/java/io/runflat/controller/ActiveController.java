@@ -20,6 +20,7 @@ import io.runflat.control.protocol.CreateAclsRequest;
 import io.runflat.control.protocol.CreatePartitionsRequest;
 import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.control.protocol.DeleteAclsRequest;
+import io.runflat.control.protocol.DeleteRecordsRequest;
 import io.runflat.control.protocol.DeleteTopicsRequest;
 import io.runflat.control.protocol.DescribeQuorumRequest;
 import io.runflat.control.protocol.ElectLeadersRequest;
@@ -42,6 +43,7 @@ import io.runflat.controller.partition.IsrProposals;
 import io.runflat.controller.partition.PartitionControl;
 import io.runflat.controller.partition.PreferredElections;
 import io.runflat.controller.partition.Reassignments;
+import io.runflat.controller.partition.RecordDeletions;
 import io.runflat.controller.partition.RecoveryElections;
 import io.runflat.controller.service.ControllerResponder;
 import io.runflat.controller.validation.ClusterCapacity;
@@ -83,6 +85,7 @@ final class ActiveController {
     private final RecoveryElections recoveries;
     private final PreferredElections preferredElections;
     private final Reassignments reassignments;
+    private final RecordDeletions recordDeletions;
     private final TopicTombstones tombstones;
     private final TopicControl topics;
     private final TopicConfigControl topicConfigs;
@@ -124,6 +127,7 @@ final class ActiveController {
                 brokers::getLiveMs,
                 partitions);
         this.reassignments = new Reassignments(writer, partitions);
+        this.recordDeletions = new RecordDeletions(writer);
         this.tombstones = new TopicTombstones(writer, brokers);
         this.topics = new TopicControl(config.placementWidth(), writer, partitions, tombstones, random);
         this.topicConfigs = new TopicConfigControl(writer, partitions);
@@ -233,6 +237,8 @@ final class ActiveController {
                         () -> serveGrowthRequest(request, stamp, topics::createPartitions, responder),
                         responder);
             case DeleteTopicsRequest request -> serveAwaitedRequest(request, stamp, this::deleteTopics, responder);
+            case DeleteRecordsRequest request ->
+                serveAdminRequest(request, stamp, recordDeletions::deleteRecords, responder);
             case AlterTopicConfigsRequest request ->
                 serveGrowthRequest(request, stamp, topicConfigs::alterConfigs, responder);
             case AlterBrokerConfigsRequest request ->

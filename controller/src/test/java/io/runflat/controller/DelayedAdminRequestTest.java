@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
+import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.SocketPollTracker;
 import io.runflat.common.TopicId;
@@ -18,6 +19,7 @@ import io.runflat.control.protocol.ControllerRequest;
 import io.runflat.control.protocol.ControllerServices;
 import io.runflat.control.protocol.CreateAclsRequest;
 import io.runflat.control.protocol.DeleteAclsRequest;
+import io.runflat.control.protocol.DeleteRecordsRequest;
 import io.runflat.control.protocol.DeleteTopicsRequest;
 import io.runflat.control.protocol.Outcome;
 import io.runflat.control.protocol.RequestOrigin;
@@ -180,6 +182,18 @@ class DelayedAdminRequestTest {
 
         assertRejected(retransmitRequest(new DeleteTopicsRequest(List.of(successorId)), origin, 10));
         assertThat(cluster.getImage().topics()).containsKey(successorId);
+    }
+
+    @Test
+    void dropsRetransmittedDeletionOfTheRecordsOfARecreatedTopic() {
+        Supplier<RequestOrigin> origin = startIdlePeriod();
+        assertSucceeds(cluster.sendAsync(new DeleteTopicsRequest(List.of(partitionId.topicId()))));
+        PartitionId successorId = cluster.createPartition("topic", 2, 3, 4);
+        var deletion = new DeleteRecordsRequest.Deletion(
+                successorId, new LogPosition(cluster.getPartition(successorId).leaderEpoch(), 100));
+
+        assertRejected(retransmitRequest(new DeleteRecordsRequest(List.of(deletion)), origin, 10));
+        assertThat(cluster.getPartition(successorId).deletedPrefixes()).isEmpty();
     }
 
     @Test

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The recovery elections after an accepted loss of metadata. The surviving metadata has one partition on brokers 1 and
@@ -390,36 +389,20 @@ class LogSearchTest {
         reportEpochMarkers(1, new LogPosition(3, 100), 50, COMMON_MARKER);
         reportEpochMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER);
         completeSearch(1, 2, 3, 4);
-        PartitionInfo partition = cluster.getPartition(partitionId);
-        assertThat(partition.recovering()).isTrue();
-        assertThat(reportEpochMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER)
-                        .deletions())
-                .containsExactly(new ReportPositionsRequest.Deletion(
-                        partitionId, partition.leaderEpoch(), cluster.getBroker(2).directory.id, 50, 100));
-
-        reportEpochMarkers(2, new LogPosition(0, 300), 50, COMMON_MARKER);
-        completeSearch(2);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
+        assertThat(cluster.getPartition(partitionId).deletedPrefixes()).containsExactly(new LogPosition(0, 50));
     }
 
     @Test
-    void forcedElectionDuringADeletionDoesNotElectThePrefix() {
+    void forcedElectionAdoptsTheDeletionOfThePrefix() {
         reportEpochMarkers(1, new LogPosition(3, 100), 60, new EpochMarker(1, 50, 8));
         reportEpochMarkers(4, new LogPosition(1, 200), 50, new EpochMarker(1, 50, 8));
 
         forceElection();
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(4);
-    }
-
-    @Test
-    void brokerWithAPendingDeletionIsAwaited() {
-        reportEpochMarkers(1, new LogPosition(3, 100), 60, COMMON_MARKER);
-        reportEpochMarkers(4, new LogPosition(0, 200), 50, COMMON_MARKER);
-        completeSearch(1, 2, 3, 4);
-
-        assertThat(queryAwaitedBrokers()).containsExactly(4);
+        assertThat(cluster.getPartition(partitionId).deletedPrefixes()).containsExactly(new LogPosition(1, 60));
     }
 
     @Test
@@ -558,14 +541,18 @@ class LogSearchTest {
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
     }
 
-    /** The deletion may depend on the discarded records, such as a snapshot of the group log. */
-    @Test
-    void highestLogIgnoresTheDeletionOfADivergentLog() {
-        reportEpochMarkers(2, new LogPosition(0, 110), 50, COMMON_MARKER);
+    @ParameterizedTest
+    @ValueSource(longs = {50, 105})
+    void chosenLogAdoptsTheDeletionOfADivergentLogUpToTheirCommonPrefix(long logStartOffset) {
+        reportEpochMarkers(2, new LogPosition(0, 110), logStartOffset, COMMON_MARKER);
+        reportEpochMarkers(1, new LogPosition(3, 300), 0, COMMON_MARKER, DIVERGENT_MARKER);
+        var target = new ElectLeadersRequest.Target(
+                partitionId, cluster.getPartition(partitionId).leaderEpoch(), 1);
 
-        assertThat(reportEpochMarkers(1, new LogPosition(3, 300), 0, COMMON_MARKER, DIVERGENT_MARKER)
-                        .deletions())
-                .isNull();
+        cluster.send(new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, List.of(target), false));
+
+        assertThat(cluster.getPartition(partitionId).deletedPrefixes())
+                .containsExactly(new LogPosition(3, Math.min(logStartOffset, 100)));
     }
 
     /** Two histories have used epoch 1 under a release without marker IDs. */
@@ -573,19 +560,21 @@ class LogSearchTest {
     void highestLogIgnoresTheDeletionOfALowerLogThatMayDiverge() {
         EpochMarker marker = new EpochMarker(1, 100, EpochMarker.UNKNOWN_ID);
         reportEpochMarkers(1, new LogPosition(1, 150), 150, marker);
+        reportEpochMarkers(2, new LogPosition(1, 300), 0, marker);
+        forceElection();
 
-        assertThat(reportEpochMarkers(2, new LogPosition(1, 300), 0, marker).deletions())
-                .isNullOrEmpty();
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
+        assertThat(cluster.getPartition(partitionId).deletedPrefixes()).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(value = "log-search-elects-prefix-after-retention", withExceptions = AssertionError.class)
     void highestLogAppliesTheDeletionOfItsPrefix() {
         reportEpochMarkers(1, new LogPosition(0, 100), 50, COMMON_MARKER);
+        reportEpochMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER);
+        completeSearch(1, 2, 3, 4);
 
-        assertThat(reportEpochMarkers(2, new LogPosition(0, 300), 0, COMMON_MARKER)
-                        .deletions())
-                .hasSize(1);
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
+        assertThat(cluster.getPartition(partitionId).deletedPrefixes()).containsExactly(new LogPosition(0, 50));
     }
 
     @Test

@@ -18,6 +18,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -224,6 +225,41 @@ class LostReplicaIT {
                     .singleElement(InstanceOfAssertFactories.PATH)
                     .content(StandardCharsets.ISO_8859_1)
                     .contains("discarded");
+        }
+    }
+
+    @Test
+    void forcedLeaderServesNoRecordWhoseDeletionItHasMissed() throws Exception {
+        startCluster(TestCluster.createOptions(directory, 2, 1));
+        createTopic(1, List.of(1, 2), Map.of("min.insync.replicas", "1"));
+        TopicPartition partition = new TopicPartition(TOPIC, 0);
+        clients.produceValues(TOPIC, List.of("deleted", "also deleted"), Map.of());
+        cluster.stopNode(2);
+        clients.produceValues(TOPIC, List.of("discarded", "also discarded"), Map.of());
+        try (Admin admin = clients.createAdmin()) {
+            admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(3)))
+                    .all()
+                    .get();
+        }
+        cluster.stopNode(1);
+        cluster.startNode(2);
+        commands.runCommand(0, "partition", "force-election", "--topic=" + TOPIC, "--yes");
+        clients.produceValues(TOPIC, List.of("reuses offset 2"), Map.of());
+        assertThat(findEarliestOffset(partition)).isEqualTo(2);
+
+        cluster.startAllNodes();
+        commands.waitUntilHealthy();
+        cluster.stopNode(2);
+
+        assertThat(findEarliestOffset(partition)).isEqualTo(2);
+    }
+
+    private long findEarliestOffset(TopicPartition partition) throws Exception {
+        try (Admin admin = clients.createAdmin()) {
+            return admin.listOffsets(Map.of(partition, OffsetSpec.earliest()))
+                    .partitionResult(partition)
+                    .get()
+                    .offset();
         }
     }
 

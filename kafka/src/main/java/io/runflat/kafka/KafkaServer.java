@@ -30,8 +30,9 @@ import io.runflat.kafka.fetch.FetchApi;
 import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.kafka.metadata.ApiVersionsApi;
 import io.runflat.kafka.metadata.MetadataApis;
+import io.runflat.kafka.offset.DeleteRecordsApi;
+import io.runflat.kafka.offset.EpochEndApi;
 import io.runflat.kafka.offset.ListOffsetsApi;
-import io.runflat.kafka.offset.LogRangeApis;
 import io.runflat.kafka.produce.ProduceApi;
 import io.runflat.kafka.produce.ProducerIdApi;
 import io.runflat.kafka.record.Decompressors;
@@ -129,7 +130,8 @@ public final class KafkaServer implements AutoCloseable {
                 producerIds,
                 new FetchApi(config.brokerId(), shards),
                 new ListOffsetsApi(shards, memory.getBudget(ClientMemory.Pool.LOOKUPS)),
-                new LogRangeApis(shards),
+                new EpochEndApi(shards),
+                new DeleteRecordsApi(shards, adminChannel),
                 new TopicApis(config.topicDefaults(), shards, adminChannel),
                 new DescribeConfigsApi(config, shards),
                 new AlterConfigsApis(shards, adminChannel),

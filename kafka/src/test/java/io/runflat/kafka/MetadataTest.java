@@ -119,6 +119,7 @@ class MetadataTest {
                 List.of(),
                 substitutes,
                 incompleteReplicas,
+                List.of(),
                 List.of());
     }
 

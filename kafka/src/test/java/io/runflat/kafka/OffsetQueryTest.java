@@ -4,6 +4,9 @@ import static io.runflat.kafka.TestBatches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryId;
+import io.runflat.common.LogPosition;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.DeleteRecordsRequest;
 import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicCreation;
@@ -20,8 +23,10 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OffsetQueryTest {
@@ -31,6 +36,11 @@ class OffsetQueryTest {
     private final TopicInfo topic = broker.createTopic("events", 1);
     private final FakePartition partition = broker.getPartition(topic, 0);
     private final TestClient client = broker.connectClient();
+
+    @BeforeEach
+    void acceptDeletions() {
+        broker.adminResponder = request -> request.createErrorResponse(ControllerError.NONE);
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
@@ -288,6 +298,49 @@ class OffsetQueryTest {
         assertThat(deleteRecords("missing", 0).errorCode()).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
         assertThat(deleteRecords(TopicInfo.OFFSETS_TOPIC_NAME, 0).errorCode())
                 .isEqualTo(Errors.INVALID_TOPIC_EXCEPTION.code());
+    }
+
+    @Test
+    void deletionNamesItsLeaderEpochAndIncludesTheLogStart() {
+        partition.addBatch(createBatch("none", 1, 1, 2, 3));
+        broker.scheduler.runForMs(1);
+        deleteRecords("events", 2);
+        deleteRecords("events", 1);
+
+        var deletion =
+                new DeleteRecordsRequest.Deletion(partition.getId(), new LogPosition(TestBroker.LEADER_EPOCH, 2));
+        assertThat(broker.adminRequests).hasSize(2).containsOnly(new DeleteRecordsRequest(List.of(deletion)));
+        assertThat(broker.forwardedOrigins).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "TIMED_OUT, REQUEST_TIMED_OUT",
+        "NOT_CONTROLLER, REQUEST_TIMED_OUT",
+        "STALE_LEADER_EPOCH, NOT_LEADER_OR_FOLLOWER",
+        "UNKNOWN_TOPIC_ID, UNKNOWN_TOPIC_OR_PARTITION"
+    })
+    void leaderDeletesNothingThatTheControllerHasNotStored(ControllerError error, Errors expectedError) {
+        partition.addBatch(createBatch("none", 1, 1, 2, 3));
+        broker.scheduler.runForMs(1);
+        broker.adminResponder = request -> request.createErrorResponse(error);
+
+        assertThat(deleteRecords("events", 2).errorCode()).isEqualTo(expectedError.code());
+        assertThat(partition.startOffset).isZero();
+    }
+
+    @Test
+    void partitionWithContinuousAppendsAcceptsTheDeletionOfAllRecords() {
+        partition.addBatch(createBatch("none", 1, 1, 2, 3));
+        broker.scheduler.runForMs(1);
+        broker.process.pause();
+        client.sendRequest(createDeletion("events", -1).setTimeoutMs(30_000), 2);
+        broker.scheduler.runForMs(2);
+        partition.addBatch(createBatch(1));
+        broker.process.resume();
+
+        assertThat(client.hasResponseWithin(1_000)).isTrue();
+        assertThat(partition.startOffset).isGreaterThanOrEqualTo(3);
     }
 
     @Test

@@ -1,12 +1,14 @@
 package io.runflat.metadata;
 
 import io.runflat.common.DirectoryId;
+import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     to the ISR, otherwise {@link DirectoryId#NONE}; {@link DirectoryId#REVOKED} after a lossy forced election
  * @param targetReplicas the replicas after the current reassignment, or empty
  * @param leaderEpoch increases when the leader changes and when a recovery election starts
- * @param partitionEpoch increases with every change
+ * @param partitionEpoch increases with every change, except one of {@code deletedPrefixes} alone
  * @param minInsyncReplicas the number of durable copies that a commit needs
  * @param recoveryMinInsyncReplicas the lowest {@code minInsyncReplicas} that a committed record may have relied on
  * @param handoverTarget the ISR member for which the leader is asked to drain, or {@link #NO_BROKER}
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * @param incompleteReplicas the replicas that last reported absent ranges; null only in metadata of cluster version 1
  * @param supersededReplicas the replicas outside the ISR without which {@code minInsyncReplicas} replicas are durable
  *     up to the high watermark, even if they have absent ranges; null only in metadata of cluster versions 1 and 2
+ * @param deletedPrefixes each deletes the records below its offset that leader epochs up to its epoch appended, and so
+ *     none at an offset that a later forced election reuses. Only such an election leaves more than one; null only in
+ *     metadata before cluster version 4
  */
 public record PartitionInfo(
         List<Integer> replicas,
@@ -50,13 +55,15 @@ public record PartitionInfo(
         List<Integer> addingReplicas,
         @Nullable List<Substitute> substitutes,
         @Nullable List<Integer> incompleteReplicas,
-        @Nullable List<Integer> supersededReplicas) {
+        @Nullable List<Integer> supersededReplicas,
+        @Nullable List<LogPosition> deletedPrefixes) {
     public static final int NO_BROKER = -1;
 
     public PartitionInfo {
         substitutes = Objects.requireNonNullElse(substitutes, List.of());
         incompleteReplicas = Objects.requireNonNullElse(incompleteReplicas, List.of());
         supersededReplicas = Objects.requireNonNullElse(supersededReplicas, List.of());
+        deletedPrefixes = Objects.requireNonNullElse(deletedPrefixes, List.of());
     }
 
     /** Creates a partition without substitutes, whose replicas are complete. */
@@ -90,7 +97,46 @@ public record PartitionInfo(
                 addingReplicas,
                 List.of(),
                 List.of(),
+                List.of(),
                 List.of());
+    }
+
+    @Override
+    public List<LogPosition> deletedPrefixes() {
+        return Objects.requireNonNull(deletedPrefixes);
+    }
+
+    /** Adds {@code prefix} unless a stored one includes it, and drops those that it includes. */
+    public PartitionInfo withDeletedPrefix(LogPosition prefix) {
+        if (prefix.offset() == 0 || deletedPrefixes().stream().anyMatch(stored -> includesPrefix(stored, prefix))) {
+            return this;
+        }
+        List<LogPosition> prefixes = Stream.concat(
+                        deletedPrefixes().stream().filter(stored -> !includesPrefix(prefix, stored)), Stream.of(prefix))
+                .sorted()
+                .toList();
+        return new PartitionInfo(
+                replicas,
+                directories,
+                targetReplicas,
+                isr,
+                leader,
+                leaderEpoch,
+                partitionEpoch,
+                minInsyncReplicas,
+                recoveryMinInsyncReplicas,
+                handoverTarget,
+                recovering,
+                forcedElectionEpoch,
+                addingReplicas,
+                substitutes,
+                incompleteReplicas,
+                supersededReplicas,
+                prefixes);
+    }
+
+    private static boolean includesPrefix(LogPosition outer, LogPosition inner) {
+        return outer.epoch() >= inner.epoch() && outer.offset() >= inner.offset();
     }
 
     @Override

@@ -93,8 +93,8 @@ public interface Partition {
     }
 
     /**
-     * Records that a client waits for the pending deletions, so that a leader with a stalled disk does not defer its
-     * handover.
+     * Records that a client waits for the commit of the log start. The leader then also stores it in the metadata,
+     * which needs no disk of a replica.
      */
     default void recordLogStartWait() {}
 

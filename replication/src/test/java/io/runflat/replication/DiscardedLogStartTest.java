@@ -4,8 +4,12 @@ import static io.runflat.replication.TestRecordFilter.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.storage.EpochMarker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,12 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/**
- * Broker 3 wins a forced election. Broker 2 rejoins the ISR from the discarded history, which appended further records
- * and then raised the log start, as the group log does after a snapshot.
- */
+/** Broker 3 wins a forced election, and has missed a deletion that broker 2 has applied. */
 class DiscardedLogStartTest {
     private static final int LAST_OFFSET_DELTA_INDEX = 23;
 
@@ -28,28 +28,109 @@ class DiscardedLogStartTest {
     private final TestBroker third = cluster.getBroker(3);
 
     @Test
-    void forcedLeaderKeepsTheRecordsBelowADiscardedLogStart() {
+    void forcedLeaderServesNoDeletedRecordBeforeAPeerReturns() {
         commitRange(0, 10);
-        discardDeletion(5);
+        stopThird();
+        deleteRecords(5);
+        first.crash();
+        second.crash();
+        third.start();
+        electThird();
 
-        assertThat(third.readCommitted()).isEqualTo(listValues(0, 10));
+        assertThat(third.getLog().getStartOffset())
+                .isEqualTo(Math.min(5, third.getLog().getCommittedOffset()));
+        assertThat(third.getPartition().getCommittedLogStartOffset()).isIn(Partition.UNKNOWN_OFFSET, 5L);
     }
 
     @Test
-    void nextLeaderKeepsTheRecordsBelowADiscardedLogStart() {
+    void forcedLeaderAppliesTheDeletionWithoutAReplicaThatHasIt() {
         commitRange(0, 10);
-        discardDeletion(5);
+        stopThird();
+        deleteRecords(5);
+        first.crash();
+        second.crash();
+        third.start();
+        cluster.minInsyncReplicas = 1;
+        electThird();
+        cluster.scheduler.runForMs(3_000);
+
+        assertThat(third.readCommitted()).isEqualTo(listValues(5, 10));
+        assertThat(third.getPartition().getCommittedLogStartOffset()).isEqualTo(5);
+    }
+
+    @Test
+    void deletionAboveTheEndOfTheWinnerSparesTheReusedOffsets() {
+        commitRange(0, 10);
+        discardDeletion(15);
+        commitRange(100, 110);
+        cluster.electLeader(2, List.of(2, 3));
+        cluster.waitForCatchUp(3);
+
+        assertThat(List.of(second, third))
+                .allSatisfy(broker -> assertThat(broker.readCommitted()).isEqualTo(listValues(100, 110)));
+    }
+
+    @Test
+    void leaderAdoptsTheExpiryOfAReturningFollower() {
+        commitRange(0, 10);
+        stopThird();
+        commitRange(10, 20);
+        raiseLogStart(5);
+        forceElectionOfThird();
+
+        assertThat(List.of(second, third))
+                .allSatisfy(broker -> assertThat(broker.readCommitted()).isEqualTo(listValues(5, 10)));
+    }
+
+    /** The trim depends on a snapshot among the discarded entries. */
+    @Test
+    void forcedLeaderOfTheOffsetsTopicKeepsTheEntriesBelowADiscardedTrim() {
+        useOffsetsTopic();
+        commitRange(0, 10);
+        stopThird();
+        commitRange(10, 20);
+        raiseLogStart(5);
+        forceElectionOfThird();
+        assertThat(third.readCommitted()).isEqualTo(listValues(0, 10));
         cluster.electLeader(2, List.of(2, 3));
         cluster.waitForCatchUp(3);
 
         assertThat(second.readCommitted()).isEqualTo(listValues(0, 10));
     }
 
-    /**
-     * Broker 2 has removed the segments and epoch markers of the deleted records, and has its first batch only on disk.
-     */
     @Test
-    void restartedFollowerRestoresDeletedSegmentsAndEpochs() {
+    void leaderOfTheOffsetsTopicAdoptsTheTrimOfItsAbsentOffsets() {
+        useOffsetsTopic();
+        commitRangeThatThirdSkips();
+        raiseLogStart(5);
+        forceElectionOfThird();
+
+        assertThat(third.readCommitted()).isEqualTo(listValues(5, 10));
+    }
+
+    /** Two metadata histories may have used the epoch, so the follower may have deleted other records. */
+    @Test
+    void leaderAdoptsNoLogStartWithoutACommonMarkerId() {
+        cluster.electLeader(PartitionInfo.NO_BROKER, List.of());
+        for (TestBroker broker : List.of(second, third)) {
+            ByteBuf batch = broker.createBatch(broker.id, RecordBatches.NO_PRODUCER_ID, -1, -1);
+            RecordBatches.setPosition(batch, 0, cluster.leaderEpoch, 0);
+            broker.getLog().appendEpochMarker(cluster.leaderEpoch, EpochMarker.UNKNOWN_ID);
+            broker.getLog().appendBatch(batch, 0, batch.readableBytes());
+            broker.getLog().advanceCommittedOffset(1);
+        }
+        second.getLog().advanceStartOffset(1, () -> {});
+        first.crash();
+        electThird();
+        admitSecond();
+
+        assertThat(List.of(second, third))
+                .allSatisfy(broker -> assertThat(broker.readCommitted()).containsExactly(3L));
+    }
+
+    /** Broker 2 has removed the segments and epoch markers of the deleted records. */
+    @Test
+    void restartedFollowerKeepsTheDeletionOfSegmentsAndEpochs() {
         cluster.topicConfig = TopicConfig.create(Map.of("segment.bytes", "4096"), Map.of());
         cluster.publishImage();
         for (int offset = 0; offset < 2_000; offset += 20) {
@@ -65,37 +146,40 @@ class DiscardedLogStartTest {
         restartSecond();
 
         assertThat(second.getLog().getRanges().isComplete()).isTrue();
-        assertThat(second.readCommitted()).isEqualTo(listValues(0, 2_000));
+        assertThat(List.of(second, third))
+                .allSatisfy(broker -> assertThat(broker.readCommitted()).isEqualTo(listValues(1_900, 2_000)));
     }
 
     @Test
-    void compactedFollowerRestoresTheDeletedKeys() {
+    void compactedReplicasRestoreNoDeletedKey() {
         commitCompactedPrefix();
         stopThird();
         deleteRecords(50);
         forceElectionOfThird();
 
         assertThat(second.getLog().getRanges().isComplete()).isTrue();
-        assertThat(second.readCommitted())
-                .isEqualTo(LongStream.of(listKeyedRecords()).boxed().toList());
+        assertThat(List.of(second, third))
+                .allSatisfy(broker -> assertThat(broker.readCommitted())
+                        .isEqualTo(LongStream.of(listKeyedRecords())
+                                .skip(50)
+                                .boxed()
+                                .toList()));
     }
 
-    /** No replica has the deleted records, so a lower log start would make them a lost range. */
     @Test
     void incompleteLeaderAdoptsTheDeletionOfItsAbsentOffsets() {
         commitRangeThatThirdSkips();
-        deleteRecords(5);
+        raiseLogStart(5);
         forceElectionOfThird();
 
         assertThat(third.readCommitted()).isEqualTo(listValues(5, 10));
         assertThat(second.readCommitted()).isEqualTo(listValues(5, 10));
     }
 
-    /** Otherwise a replica that has missed the deletion could supply the leader, but not broker 2. */
     @Test
     void incompleteLeaderAdoptsTheDeletionWithoutABackfill() {
         commitRangeThatThirdSkips();
-        deleteRecords(5);
+        raiseLogStart(5);
         second.fenced = true;
         forceElectionOfThird();
 
@@ -104,7 +188,7 @@ class DiscardedLogStartTest {
     }
 
     @Test
-    void followerBackfillsTheWholeBatchIfItsStartIsInsideAGap() {
+    void replicasKeepALogStartInsideAGap() {
         commitCompactedPrefix();
         commitBatchOfTenOffsets(encodeRecord(100, 1));
         commitBatchOfTenOffsets(encodeRecord(100, 2));
@@ -113,12 +197,10 @@ class DiscardedLogStartTest {
         forceElectionOfThird();
 
         assertThat(second.getLog().getRanges().listAbsentRanges()).isEmpty();
-        assertThat(second.readRecords()).hasSize(102).isEqualTo(third.readRecords());
+        assertThat(third.getLog().getStartOffset()).isEqualTo(105);
+        assertThat(second.readRecords()).containsExactly(encodeRecord(100, 2));
     }
 
-    /**
-     * A lower start would make the batch absent, although its offsets from the start on may have no other good copy.
-     */
     @Test
     void followerKeepsThePartlyDeletedBatchIfTheWinnerIsDamaged() {
         commitCompactedPrefix();
@@ -132,12 +214,13 @@ class DiscardedLogStartTest {
         assertThat(third.getLog().getStartOffset()).isEqualTo(105);
     }
 
-    /** An adoption would also delete the intact records, such as the group log's only snapshot. */
+    /** An adoption would also delete the intact entries, such as the only snapshot. */
     @Test
-    void corruptWinnerKeepsItsIntactRecordsBelowADiscardedLogStart() throws IOException {
+    void corruptWinnerOfTheOffsetsTopicKeepsItsIntactEntriesBelowADiscardedTrim() throws IOException {
+        useOffsetsTopic();
         commitRange(0, 1_500);
         stopThird();
-        deleteRecords(1_000);
+        raiseLogStart(1_000);
         Path segment = third.fileSystem.listFiles().stream()
                 .filter(file -> file.toString().endsWith(".log"))
                 .findFirst()
@@ -151,6 +234,9 @@ class DiscardedLogStartTest {
         first.crash();
         electThird();
         cluster.network.unblockAllLinks();
+        // The follower can copy the log once every replica has confirmed the loss of the corrupt range.
+        first.start();
+        cluster.publishImage();
         admitSecond();
 
         assertThat(third.getLog().getStartOffset()).isZero();
@@ -158,38 +244,33 @@ class DiscardedLogStartTest {
     }
 
     @Test
-    void leaderThatStillBackfillsKeepsTheLoweredStart() {
+    void successorOfTheWinnerKeepsTheDeletion() {
         commitRange(0, 10);
         stopThird();
         deleteRecords(5);
-        restartWinnerDuringBackfill();
+        restartWinner();
 
         assertThat(List.of(first, second, third))
-                .allSatisfy(broker -> assertThat(broker.readCommitted()).isEqualTo(listValues(0, 10)));
+                .allSatisfy(broker -> assertThat(broker.readCommitted()).isEqualTo(listValues(5, 10)));
     }
 
-    /**
-     * The metadata shows only that the winner is incomplete, not that its absent range is above the deleted offsets.
-     */
     @Test
-    @ExpectedToFail(value = "backfilling-leader-adopts-reverted-deletion", withExceptions = AssertionError.class)
-    void successorOfAnIncompleteWinnerKeepsTheLoweredStart() {
+    void successorOfAnIncompleteWinnerKeepsTheDeletion() {
         commitRange(0, 10);
         commitRangeThatThirdSkips();
         deleteRecords(5);
-        restartWinnerDuringBackfill();
+        restartWinner();
 
-        assertThat(second.getLog().getStartOffset()).isZero();
+        assertThat(List.of(first, second, third))
+                .allSatisfy(broker -> assertThat(broker.readCommitted()).isEqualTo(listValues(5, 20)));
     }
 
-    /** Broker 1 counts the stopped winner as a source, so it lowers the last log start that records the deletion. */
     @Test
-    @ExpectedToFail(value = "reverted-deletion-becomes-lost-range", withExceptions = AssertionError.class)
     void deletedOffsetsDoNotBecomeALostRangeIfTheWinnerIsLost() {
         commitRange(0, 10);
         stopThird();
         deleteRecords(5);
-        crashWinnerDuringBackfill();
+        crashWinner();
         // The empty broker 4 replaces the winner.
         cluster.replicas = List.of(1, 2, 4);
         cluster.unadmittedReplicas = List.of(4);
@@ -201,8 +282,8 @@ class DiscardedLogStartTest {
         assertThat(second.readCommitted()).isEqualTo(listValues(5, 10));
     }
 
-    private void restartWinnerDuringBackfill() {
-        crashWinnerDuringBackfill();
+    private void restartWinner() {
+        crashWinner();
         third.fenced = false;
         third.start();
         cluster.unadmittedReplicas = List.of();
@@ -210,18 +291,14 @@ class DiscardedLogStartTest {
         cluster.scheduler.runForMs(10_000);
     }
 
-    /**
-     * Broker 2 leads with a lowered start and without the records when broker 1 returns. No backfill asks a fenced
-     * broker.
-     */
-    private void crashWinnerDuringBackfill() {
+    /** Broker 2 leads when broker 1 returns. No backfill asks a fenced broker. */
+    private void crashWinner() {
         second.fenced = true;
         third.fenced = true;
         forceElectionOfThird();
-        assertThat(second.getLog().getRanges().isComplete()).isFalse();
+        assertThat(List.of(second, third)).allMatch(broker -> broker.getLog().getStartOffset() == 5);
         third.crash();
         second.fenced = false;
-        cluster.incompleteReplicas = cluster.incompleteReplicas.isEmpty() ? List.of(2) : List.of(2, 3);
         first.start();
         cluster.electLeader(2, List.of(2));
         cluster.waitUntil(() -> first.getLog().getEndEpoch() == cluster.leaderEpoch);
@@ -287,7 +364,19 @@ class DiscardedLogStartTest {
         cluster.publishImage();
     }
 
+    private void useOffsetsTopic() {
+        cluster.topicName = TopicInfo.OFFSETS_TOPIC_NAME;
+        cluster.publishImage();
+    }
+
     private void deleteRecords(long startOffset) {
+        cluster.storeDeletedPrefix(new LogPosition(cluster.leaderEpoch, startOffset));
+        cluster.publishImage();
+        raiseLogStart(startOffset);
+    }
+
+    /** Without the metadata, as retention and trims do. */
+    private void raiseLogStart(long startOffset) {
         List<PartitionError> results = new ArrayList<>();
         first.execute(() -> first.getPartition().advanceLogStartOffset(startOffset, 5_000, results::add));
         cluster.waitUntil(() -> !results.isEmpty());

@@ -2,11 +2,11 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients see a log start only once no replica can serve the records below it again. */
 class LogStartTest {
@@ -90,18 +90,85 @@ class LogStartTest {
         assertThat(first.getPartition().isLeadershipConfirmed()).isFalse();
     }
 
-    /** A fetch waits at the offsets between the committed log start and the local one. */
+    /** Broker 2 has the log start of an epoch that the former leader has missed. */
     @Test
-    @ExpectedToFail(value = "expired-offsets-wait-for-commit", withExceptions = AssertionError.class)
+    void newLeaderShowsItsLogStartOnlyAfterTheLeaseOfTheFormerLeader() {
+        cluster.isolate(1);
+        expireRecordsBelow(second, 2);
+        cluster.electLeader(2, List.of(2, 3), 2, 3);
+        cluster.waitUntil(() -> second.getPartition().isEpochMarkerCommitted());
+        assertThat(first.getPartition().isLeadershipConfirmed()).isTrue();
+        assertThat(second.getPartition().getCommittedLogStartOffset()).isEqualTo(Partition.UNKNOWN_OFFSET);
+
+        cluster.waitUntil(() -> second.getPartition().getCommittedLogStartOffset() == 2);
+        assertThat(first.getPartition().isLeadershipConfirmed()).isFalse();
+    }
+
+    @Test
+    void handoverDoesNotEndTheWaitForTheLeaseOfARemovedFollower() {
+        cluster.isolate(3);
+        cluster.isr = List.of(1, 2);
+        cluster.publishImage(1, 2);
+        expireRecordsBelow(first, 2);
+        cluster.electLeader(2, List.of(1, 2), 1, 2);
+        cluster.waitUntil(() -> second.getPartition().isEpochMarkerCommitted());
+        assertThat(second.getPartition().getCommittedLogStartOffset()).isEqualTo(Partition.UNKNOWN_OFFSET);
+
+        cluster.scheduler.runForMs(3_000);
+        assertThat(second.getPartition().getCommittedLogStartOffset()).isEqualTo(2);
+    }
+
+    @Test
+    void failoverDoesNotDelayALogStartThatTheFormerLeaderHas() {
+        cluster.scheduler.runForMs(3_000);
+        expireRecordsBelow(first, 2);
+        cluster.isolate(1);
+        cluster.electLeader(2, List.of(2, 3), 2, 3);
+        cluster.waitUntil(() -> second.getPartition().isEpochMarkerCommitted());
+
+        assertThat(second.getPartition().getCommittedLogStartOffset()).isEqualTo(2);
+    }
+
+    /** A fetch at the offsets between the committed log start and the local one records its wait. */
+    @Test
     void expiredOffsetIsReadableOrReportedAsDeletedWhileNothingCommits() {
         second.setDiskStalled(true);
         third.setDiskStalled(true);
 
         expireRecordsBelow(first, 2);
+        first.execute(() -> first.getPartition().recordLogStartWait());
         cluster.scheduler.runForMs(2_000);
 
         assertThat(first.getPartition().getCommittedLogStartOffset())
                 .isEqualTo(first.getLog().getStartOffset());
+    }
+
+    @Test
+    void deletedPrefixCommitsWithoutAFollowerAfterOneLease() {
+        cluster.isolate(1);
+        cluster.storeDeletedPrefix(new LogPosition(0, 2));
+        cluster.publishImage(1);
+        assertThat(first.getLog().getStartOffset()).isEqualTo(2);
+
+        cluster.scheduler.runForMs(1_000);
+        assertThat(first.getPartition().getCommittedLogStartOffset()).isZero();
+        cluster.scheduler.runForMs(2_000);
+        assertThat(first.getPartition().getCommittedLogStartOffset()).isEqualTo(2);
+    }
+
+    @Test
+    void followerServesNoReadsUntilItHasAppliedTheDeletedPrefix() {
+        second.rack = "rack";
+        second.renewsLease = true;
+        cluster.publishImage();
+        cluster.waitUntil(() -> second.getPartition().canServeFollowerReads("rack"));
+
+        cluster.storeDeletedPrefix(new LogPosition(0, 2));
+        cluster.publishImage(2);
+        assertThat(second.getPartition().canServeFollowerReads("rack")).isFalse();
+
+        cluster.publishImage();
+        assertThat(second.getPartition().canServeFollowerReads("rack")).isTrue();
     }
 
     /** Raises the log start in the storage layer, as retention does. */

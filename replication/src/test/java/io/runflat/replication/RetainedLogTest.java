@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
-import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
@@ -220,16 +219,11 @@ class RetainedLogTest {
     }
 
     @Test
-    void deletionOfALogSearchIsDurableOnceReported() {
+    void winnerOfALogSearchAppliesTheAdoptedPrefixAfterARestart() {
         cluster.commitValues(1, 2, 3);
         cluster.replicas.forEach(cluster::waitForCatchUp);
         startLogSearch();
-        requestDeletion(cluster.leaderEpoch - 1);
-        cluster.scheduler.runForMs(1_000);
-        assertThat(leader.getLog().getStartOffset()).isZero();
-
-        requestDeletion(cluster.leaderEpoch);
-        cluster.waitUntil(() -> findLastReport(1).replies().getFirst().logStartOffset() == 1);
+        cluster.storeDeletedPrefix(new LogPosition(0, 1));
         leader.crash();
         leader.start();
         assertThat(cluster.getBroker(3).getLog().getStartOffset()).isZero();
@@ -369,12 +363,6 @@ class RetainedLogTest {
         cluster.electLeader(3, List.of(3, 4), 3, 4);
         cluster.commitValues(continuedValues);
         cluster.scheduler.runForMs(1_000);
-    }
-
-    private void requestDeletion(int leaderEpoch) {
-        var deletion = new ReportPositionsRequest.Deletion(
-                TestCluster.PARTITION_ID, leaderEpoch, leader.directory.getId(), 1, 2);
-        cluster.positionResponse = new ReportPositionsRequest.Response(ControllerError.NONE, List.of(deletion));
     }
 
     private void restartBrokers() {

@@ -64,6 +64,7 @@ final class TestBroker {
     Map<Path, Long> maxUsableBytesByPath = Map.of();
     long epoch;
     boolean fenced;
+    String rack;
 
     /** Whether heartbeats renew the lease, which retention and compaction need. */
     boolean renewsLease;
@@ -229,7 +230,7 @@ final class TestBroker {
         List<BrokerInfo.Directory> directories = new ArrayList<>(otherReportedDirectories);
         directories.addFirst(
                 new BrokerInfo.Directory(directory.getId(), reportedHealth, witnessSequence, reportedDamage));
-        return new BrokerInfo(id, epoch, null, Map.of(), endpoint, 1, directories, fenced, false, impairment);
+        return new BrokerInfo(id, epoch, rack, Map.of(), endpoint, 1, directories, fenced, false, impairment);
     }
 
     void applyImage(ClusterImage image) {

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryId;
 import io.runflat.common.EventLoop;
+import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import io.runflat.control.protocol.AlterPartitionsRequest;
 import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.DeleteRecordsRequest;
 import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
@@ -33,6 +35,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Four brokers and one partition on the first three. The test acts as the controller and publishes each image. */
@@ -61,8 +64,8 @@ final class TestCluster implements ControllerChannel {
     /** If null, all replicas outside the ISR. */
     List<Integer> supersededReplicas;
 
-    /** If not null, answers every {@link ReportPositionsRequest}. */
-    ReportPositionsRequest.Response positionResponse;
+    List<LogPosition> deletedPrefixes = List.of();
+
     /** Further partitions have the same state as the first. */
     int partitionCount = 1;
 
@@ -132,6 +135,12 @@ final class TestCluster implements ControllerChannel {
         publishImage();
     }
 
+    /** Takes effect with the next image. */
+    void storeDeletedPrefix(LogPosition prefix) {
+        deletedPrefixes =
+                Stream.concat(deletedPrefixes.stream(), Stream.of(prefix)).toList();
+    }
+
     void isolate(int brokerId) {
         for (TestBroker other : brokers) {
             if (other.id != brokerId) {
@@ -187,7 +196,7 @@ final class TestCluster implements ControllerChannel {
                 isr,
                 leader,
                 leaderEpoch,
-                version,
+                /* partitionEpoch= */ version - 1,
                 minInsyncReplicas,
                 recoveryMinInsyncReplicas,
                 handoverTarget,
@@ -198,7 +207,8 @@ final class TestCluster implements ControllerChannel {
                 incompleteReplicas,
                 supersededReplicas != null
                         ? supersededReplicas
-                        : replicas.stream().filter(id -> !isr.contains(id)).toList());
+                        : replicas.stream().filter(id -> !isr.contains(id)).toList(),
+                deletedPrefixes);
         TopicInfo topic = new TopicInfo(
                 topicId, topicName, topicConfig, Collections.nCopies(partitionCount, partition), topicCreation);
         return new ClusterImage(
@@ -217,13 +227,13 @@ final class TestCluster implements ControllerChannel {
     public <R> void send(ControllerRequest<R> request, long timeoutMs, EventLoop callbackLoop, Consumer<R> callback) {
         if (request instanceof AlterPartitionsRequest alterPartitions) {
             proposals.addAll(alterPartitions.proposals());
+        } else if (request instanceof DeleteRecordsRequest deletion) {
+            storeDeletedPrefix(deletion.deletions().getFirst().prefix());
+            sendImage();
         } else {
             positionReports.add((ReportPositionsRequest) request);
         }
-        @SuppressWarnings("unchecked")
-        R response = request instanceof ReportPositionsRequest && positionResponse != null
-                ? (R) positionResponse
-                : request.createErrorResponse(proposalResult);
+        R response = request.createErrorResponse(proposalResult);
         callbackLoop.scheduleMs(1, () -> callback.accept(response));
     }
 }

@@ -21,6 +21,7 @@ import io.runflat.simulator.fault.SimulatedFaultInjector;
 import io.runflat.simulator.workload.AdminClient;
 import io.runflat.simulator.workload.ConsumerClient;
 import io.runflat.simulator.workload.GroupClient;
+import io.runflat.simulator.workload.LossyLogClient;
 import io.runflat.simulator.workload.ProducerClient;
 import io.runflat.simulator.workload.ReplicaReader;
 import io.runflat.simulator.workload.SimulatedClient;
@@ -72,16 +73,21 @@ public final class ClusterSimulator {
         List<String> topicNames = IntStream.range(0, config.topicCount())
                 .mapToObj(index -> "topic" + index)
                 .toList();
-        boolean hasTable = scheduler.createRandom().nextBoolean() || config.scenario() == Scenario.RETENTION_CHANGES;
+        boolean hasTable = (scheduler.createRandom().nextBoolean() && !losesRecords())
+                || config.scenario() == Scenario.RETENTION_CHANGES;
         AdminClient admin = new AdminClient(cluster, history, topicNames, hasTable);
         this.faults = new SimulatedFaultInjector(cluster, admin, convergence);
         clients.add(admin);
-        topicNames.forEach(this::addTopicClients);
+        if (losesRecords()) {
+            topicNames.forEach(name -> clients.add(new LossyLogClient(cluster, history, name)));
+        } else {
+            topicNames.forEach(this::addTopicClients);
+        }
         if (hasTable) {
             clients.add(new TableClient(cluster, history));
             clients.add(new ReplicaReader(cluster, history, KeyValueChecker.TOPIC_NAME, 0));
         }
-        if (config.groupsEnabled()) {
+        if (config.groupsEnabled() && !losesRecords()) {
             clients.add(new GroupClient(cluster, "group0"));
             clients.add(new GroupClient(cluster, "group1"));
         }
@@ -112,6 +118,10 @@ public final class ClusterSimulator {
                     scheduler.getFingerprint(),
                     failure);
         }
+    }
+
+    private boolean losesRecords() {
+        return cluster.getConfig().scenario() == Scenario.FORCED_ELECTIONS;
     }
 
     private void addTopicClients(String topicName) {
@@ -185,7 +195,7 @@ public final class ClusterSimulator {
         if (problems.isEmpty()) {
             problems.addAll(convergence.findUnscrubbedBrokers());
         }
-        return problems.isEmpty() ? convergence.findUnreadReplicas() : problems;
+        return problems.isEmpty() && !losesRecords() ? convergence.findUnreadReplicas() : problems;
     }
 
     private void waitForProgress(String phase, Supplier<List<String>> problemSource) {

@@ -17,6 +17,7 @@ class ClusterSimulatorTest {
     private static final int SEED_COUNT = 100;
     private static final int HANDOVER_SEED_COUNT = 40;
     private static final int PERMANENT_LOSS_SEED_COUNT = 40;
+    private static final int FORCED_ELECTION_SEED_COUNT = 40;
 
     @Test
     void fixedSeedsKeepAllPromisesAndReachTheRareBranches() {
@@ -47,6 +48,16 @@ class ClusterSimulatorTest {
         List<Result> results = LongStream.rangeClosed(1, PERMANENT_LOSS_SEED_COUNT)
                 .parallel()
                 .mapToObj(seed -> ClusterSimulator.runSeed(seed, Scenario.PERMANENT_LOSS, null))
+                .toList();
+
+        assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
+    }
+
+    @Test
+    void forcedElectionsRevertNoDeletion() {
+        List<Result> results = LongStream.rangeClosed(1, FORCED_ELECTION_SEED_COUNT)
+                .parallel()
+                .mapToObj(seed -> ClusterSimulator.runSeed(seed, Scenario.FORCED_ELECTIONS, null))
                 .toList();
 
         assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();

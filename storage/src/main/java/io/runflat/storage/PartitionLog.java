@@ -119,9 +119,7 @@ public interface PartitionLog {
      */
     void rollBackTo(LogPosition position);
 
-    /**
-     * Changes whenever committed records are discarded, so that their offsets may be reused, or the start offset falls.
-     */
+    /** Changes whenever committed records are discarded, so that their offsets may be reused. */
     int getGeneration();
 
     /** Declares that data below {@code offset}, a batch boundary, is never truncated. A lower value is ignored. */
@@ -132,15 +130,6 @@ public interface PartitionLog {
      * whole segments below it. Runs {@code onDurable} once the new start offset survives a crash.
      */
     void advanceStartOffset(long offset, Runnable onDurable);
-
-    /**
-     * Adopts the lower start offset of {@code source}, whose log continues this one, and its earlier epochs. The
-     * offsets below {@code retainedOffset} become absent.
-     *
-     * @param retainedOffset a boundary of the batch, or the start of the unreadable range, that contains the current
-     *     start offset
-     */
-    void lowerStartOffset(LogOutline source, long retainedOffset);
 
     LogOutline createOutline();
 

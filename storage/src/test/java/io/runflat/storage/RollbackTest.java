@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.LogPosition;
+import io.runflat.storage.log.LowerStartEntries;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,7 +57,7 @@ final class RollbackTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void lowersTheStartAndBackfillsTheDeletedOffsets(long seed) {
+    void replaysALoweredStartAndBackfillsTheDeletedOffsets(long seed) {
         startStorage(seed);
         for (int round = 0; round < 12; round++) {
             PartitionLog log = storage.findLog(0);
@@ -71,7 +73,11 @@ final class RollbackTest {
             log.advanceStartOffset(retainedOffset, () -> {});
             log = restartAtRandom(log);
 
-            log.lowerStartOffset(outline, retainedOffset);
+            AtomicBoolean isDurable = new AtomicBoolean();
+            LowerStartEntries.writeEntry(log, outline, retainedOffset, () -> isDurable.set(true));
+            storage.scheduler.runUntil(isDurable::get, 30_000);
+            storage.restartAfterPowerLoss();
+            log = storage.findLog(0);
 
             appendBatches(log);
             log = restartAtRandom(log);

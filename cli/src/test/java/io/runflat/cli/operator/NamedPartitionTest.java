@@ -71,6 +71,7 @@ class NamedPartitionTest {
                 List.of(),
                 substitutes,
                 incompleteReplicas,
+                List.of(),
                 List.of());
         return new NamedPartition("topic", new PartitionId(new TopicId(1, 1), 0), info);
     }

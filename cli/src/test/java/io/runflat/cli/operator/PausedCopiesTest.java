@@ -97,6 +97,7 @@ class PausedCopiesTest {
                             .toList(),
                     substitutes,
                     admittedReplicas.stream().filter(this::isIncomplete).toList(),
+                    List.of(),
                     List.of());
         }
     }

@@ -16,6 +16,7 @@ import io.runflat.control.protocol.CreateAclsRequest;
 import io.runflat.control.protocol.CreatePartitionsRequest;
 import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.control.protocol.DeleteAclsRequest;
+import io.runflat.control.protocol.DeleteRecordsRequest;
 import io.runflat.control.protocol.DeleteTopicsRequest;
 import io.runflat.control.protocol.DescribeQuorumRequest;
 import io.runflat.control.protocol.ElectLeadersRequest;
@@ -90,6 +91,12 @@ public final class AdminResources {
             case ElectLeadersRequest election ->
                 election.targets()
                         .forEach(target -> addTopicCheck(target.partitionId().topicId()));
+            // Deletions commute with each other.
+            case DeleteRecordsRequest recordDeletion ->
+                recordDeletion
+                        .deletions()
+                        .forEach(
+                                deletion -> addTopicCheck(deletion.partitionId().topicId()));
             case AlterBrokerConfigsRequest alteration ->
                 alteration
                         .brokers()

@@ -13,6 +13,7 @@ public sealed interface ControllerRequest<R>
                 CreatePartitionsRequest,
                 CreateTopicsRequest,
                 DeleteAclsRequest,
+                DeleteRecordsRequest,
                 DeleteTopicsRequest,
                 DescribeQuorumRequest,
                 ElectLeadersRequest,

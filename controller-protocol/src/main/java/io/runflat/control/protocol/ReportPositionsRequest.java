@@ -65,24 +65,7 @@ public record ReportPositionsRequest(
         }
     }
 
-    /**
-     * A deletion that a log must apply before it can win a log search over its prefix.
-     *
-     * @param prefixEndOffset a batch boundary of both logs, at or above {@code logStartOffset}
-     */
-    public record Deletion(
-            PartitionId partitionId,
-            int leaderEpoch,
-            DirectoryId directoryId,
-            long logStartOffset,
-            long prefixEndOffset) {}
-
-    /** @param deletions null if there are none */
-    public record Response(ControllerError error, @Nullable List<Deletion> deletions) {
-        public Response(ControllerError error) {
-            this(error, null);
-        }
-    }
+    public record Response(ControllerError error) {}
 
     @Override
     public Response createErrorResponse(ControllerError error) {

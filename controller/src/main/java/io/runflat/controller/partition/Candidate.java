@@ -62,7 +62,7 @@ record Candidate(
         return false;
     }
 
-    private long findEpochEndOffset(int epoch) {
+    long findEpochEndOffset(int epoch) {
         for (EpochMarker marker : markers) {
             if (marker.epoch() > epoch) {
                 return marker.offset();

@@ -3,12 +3,12 @@ package io.runflat.controller.partition;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.ReportPositionsRequest.Reply;
-import io.runflat.controller.partition.LogSelection.MissedDeletion;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
+import io.runflat.metadata.TopicInfo;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +17,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The replies and the progress of the election of one recovering partition, in one leader epoch. */
 final class Election {
@@ -34,10 +33,6 @@ final class Election {
 
     /** The time since the election first had enough intact replies, or -1. */
     long waitedMs = -1;
-
-    /** Set while a log search waits for nothing else. */
-    @Nullable
-    MissedDeletion awaitedDeletion;
 
     long searchedMs;
 
@@ -76,6 +71,16 @@ final class Election {
 
     String getPartitionName() {
         return state.getTopic(partitionId.topicId()).getName() + "-" + partitionId.index();
+    }
+
+    /** A trim of the offsets topic depends on a snapshot, which {@code winner} may lack. */
+    void adoptLogStart(PartitionChange change, List<Candidate> candidates, Candidate winner) {
+        long startOffset = LogStartAdoption.findHighestStartOffset(candidates, winner);
+        if (startOffset > winner.logStartOffset()
+                && state.getClusterVersion() >= ClusterVersion.LATEST
+                && !state.getTopic(partitionId.topicId()).getName().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
+            change.addDeletedPrefix(new LogPosition(winner.position().epoch(), startOffset));
+        }
     }
 
     List<Integer> listAskedBrokers(PartitionInfo partition) {

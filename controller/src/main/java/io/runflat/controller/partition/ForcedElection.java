@@ -50,7 +50,9 @@ final class ForcedElection {
         if (!dryRun) {
             CodeProbes.recordHit("controller.forced_election");
             LOG.warn("Forced election of partition {}: {}", election.partitionId, message);
-            partitions.writeChange(election.partitionId, policy.createForcedChange(partition, candidates, winner));
+            PartitionChange change = policy.createForcedChange(partition, candidates, winner);
+            election.adoptLogStart(change, candidates, winner);
+            partitions.writeChange(election.partitionId, change);
         }
         return new ElectLeadersRequest.Result(
                 new Outcome(ControllerError.NONE, message), winner.brokerId(), /* mayLoseRecords= */ true, positions);

@@ -30,9 +30,11 @@ final class LogSearchPolicy implements ElectionPolicy {
         boolean hasWinner = progress.isComplete(election.metadataVersion)
                 && hasQuorum(partition, candidates)
                 && election.findDivergentLogs(candidates).isEmpty();
-        election.awaitedDeletion = hasWinner ? new LogSelection(candidates).findMissedDeletion() : null;
-        if (hasWinner && election.awaitedDeletion == null) {
-            return createForcedChange(partition, candidates, chooseWinner(partition, candidates));
+        if (hasWinner) {
+            Candidate winner = chooseWinner(partition, candidates);
+            PartitionChange change = createForcedChange(partition, candidates, winner);
+            election.adoptLogStart(change, candidates, winner);
+            return change;
         }
         if (election.searchedMs >= Election.WARNING_DELAY_MS) {
             logWait(election, partition, candidates);
@@ -47,14 +49,6 @@ final class LogSearchPolicy implements ElectionPolicy {
                         "Partition {} has no leader and waits for brokers {}, which may hold the only other copy of acknowledged records. Start them and restore their failed directories; runflat cluster status names the command that elects without them",
                         election.getPartitionName(),
                         findPossibleCopies(election, partition, candidates));
-            }
-        } else if (election.awaitedDeletion != null) {
-            if (election.markWarningLogged("deletion")) {
-                LOG.warn(
-                        "Partition {} has no leader: its log search waits for the disk of broker {} to store log start offset {}",
-                        election.getPartitionName(),
-                        election.awaitedDeletion.extension().brokerId(),
-                        election.awaitedDeletion.prefix().logStartOffset());
             }
         } else if (!election.findDivergentLogs(candidates).isEmpty()) {
             if (election.markWarningLogged("choice")) {

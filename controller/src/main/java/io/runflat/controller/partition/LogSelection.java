@@ -1,7 +1,7 @@
 package io.runflat.controller.partition;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,39 +12,23 @@ import org.jspecify.annotations.Nullable;
  * prefix. The loser keeps its position until it follows the winner, so later elections repeat that comparison.
  */
 final class LogSelection {
-    /** {@code extension} continues {@code prefix}, but has a lower start offset. */
-    record MissedDeletion(Candidate extension, Candidate prefix) {}
-
     /** In descending order. */
     private final List<Candidate> candidates;
 
-    /** Starts with the highest log. Each further one replaces its predecessor. */
-    private final List<Candidate> selectedLogs = new ArrayList<>();
+    private @Nullable Candidate winner;
 
     LogSelection(List<Candidate> candidates) {
         this.candidates = candidates.stream().sorted(Candidate.ORDER.reversed()).toList();
         for (Candidate candidate : this.candidates) {
-            if (selectedLogs.isEmpty() || replacesLog(candidate, selectedLogs.getLast())) {
-                selectedLogs.add(candidate);
+            if (winner == null || replacesLog(candidate, winner)) {
+                winner = candidate;
             }
         }
     }
 
     /** Requires at least one candidate. */
     Candidate getWinner() {
-        return selectedLogs.getLast();
-    }
-
-    /** Returns the next deletion of a higher log that the election of the winner would revert, or null. */
-    @Nullable
-    MissedDeletion findMissedDeletion() {
-        for (int index = 1; index < selectedLogs.size(); index++) {
-            Candidate prefix = selectedLogs.get(index - 1);
-            if (selectedLogs.get(index).logStartOffset() < prefix.logStartOffset()) {
-                return new MissedDeletion(selectedLogs.get(index), prefix);
-            }
-        }
-        return null;
+        return Objects.requireNonNull(winner);
     }
 
     /**

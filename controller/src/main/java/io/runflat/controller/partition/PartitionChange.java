@@ -4,6 +4,7 @@ import static io.runflat.common.Checks.checkState;
 import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 
 import io.runflat.common.DirectoryId;
+import io.runflat.common.LogPosition;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ public final class PartitionChange {
     private int minInsyncReplicas;
     private int recoveryMinInsyncReplicas;
     private int handoverTarget;
+    private List<LogPosition> deletedPrefixes;
     private boolean forcedElection;
     private boolean logSearchStarted;
     private boolean epochIncreaseRequired;
@@ -48,6 +50,7 @@ public final class PartitionChange {
         this.minInsyncReplicas = previous.minInsyncReplicas();
         this.recoveryMinInsyncReplicas = previous.recoveryMinInsyncReplicas();
         this.handoverTarget = previous.handoverTarget();
+        this.deletedPrefixes = previous.deletedPrefixes();
     }
 
     PartitionInfo getPrevious() {
@@ -244,6 +247,10 @@ public final class PartitionChange {
         revokeFollowerDirectories();
     }
 
+    void addDeletedPrefix(LogPosition prefix) {
+        deletedPrefixes = getCurrent().withDeletedPrefix(prefix).deletedPrefixes();
+    }
+
     void markForcedElection() {
         forcedElection = true;
     }
@@ -322,6 +329,7 @@ public final class PartitionChange {
                 addingReplicas,
                 substitutes,
                 incompleteReplicas,
-                supersededReplicas);
+                supersededReplicas,
+                deletedPrefixes);
     }
 }

@@ -7,9 +7,7 @@ import io.runflat.control.protocol.DescribeQuorumRequest.DivergentLog;
 import io.runflat.control.protocol.DescribeQuorumRequest.ElectionStatus;
 import io.runflat.control.protocol.ElectLeadersRequest;
 import io.runflat.control.protocol.ReportPositionsRequest;
-import io.runflat.control.protocol.ReportPositionsRequest.Deletion;
 import io.runflat.control.protocol.ReportPositionsRequest.Reply;
-import io.runflat.controller.partition.LogSelection.MissedDeletion;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.controller.validation.RejectionException;
 import io.runflat.metadata.MetadataState;
@@ -46,7 +44,6 @@ public final class RecoveryElections {
         if (!EpochChecks.isCurrentIncarnation(state, request.brokerId(), request.brokerEpoch())) {
             return request.createErrorResponse(ControllerError.STALE_BROKER_EPOCH);
         }
-        List<Deletion> deletions = new ArrayList<>();
         for (Reply reply : request.replies()) {
             PartitionInfo partition = state.findPartition(reply.partitionId());
             if (partition == null
@@ -59,24 +56,14 @@ public final class RecoveryElections {
             Election election = getElection(reply.partitionId(), partition);
             election.addReply(request.brokerId(), request.brokerEpoch(), reply);
             // A log search advances with the time, since it also depends on the brokers that have no log.
-            if (partition.isSearchingLogs()) {
-                MissedDeletion missed = new LogSelection(election.collectCandidates(partition)).findMissedDeletion();
-                if (missed != null && missed.extension().brokerId() == request.brokerId()) {
-                    deletions.add(new Deletion(
-                            reply.partitionId(),
-                            reply.leaderEpoch(),
-                            reply.directoryId(),
-                            missed.prefix().logStartOffset(),
-                            missed.prefix().position().offset()));
-                }
-            } else if (advanceElection(election, 0)) {
+            if (!partition.isSearchingLogs() && advanceElection(election, 0)) {
                 elections.remove(reply.partitionId());
             }
         }
         if (request.search() != null) {
             searchProgress.addReport(request.brokerId(), request.brokerEpoch(), request.search());
         }
-        return new ReportPositionsRequest.Response(ControllerError.NONE, deletions.isEmpty() ? null : deletions);
+        return new ReportPositionsRequest.Response(ControllerError.NONE);
     }
 
     /** A broker that has applied entries which the metadata lacks may hold a newer log than any registered one. */
@@ -94,9 +81,6 @@ public final class RecoveryElections {
             Election election = entry.getValue();
             if (partition != null && partition.isSearchingLogs()) {
                 metadataVersion = Math.max(metadataVersion, election.metadataVersion);
-                if (election.awaitedDeletion != null) {
-                    awaitedIds.add(election.awaitedDeletion.extension().brokerId());
-                }
             }
         }
         awaitedIds.addAll(searchProgress.findPendingBrokers(metadataVersion));

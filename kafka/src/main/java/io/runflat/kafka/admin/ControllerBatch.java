@@ -19,7 +19,7 @@ import java.util.function.Function;
  * @param <E> an element of the controller request
  * @param <R> the controller's result for one element
  */
-final class ControllerBatch<E, R> {
+public final class ControllerBatch<E, R> {
     /** One unit of weight is an element, a partition that it affects, or this many characters of its settings. */
     static final int CHARACTERS_PER_WEIGHT = 256;
 
@@ -38,7 +38,7 @@ final class ControllerBatch<E, R> {
         this(controller, context, /* requestedTimeoutMs= */ 0);
     }
 
-    ControllerBatch(ControllerChannel controller, RequestContext context, int requestedTimeoutMs) {
+    public ControllerBatch(ControllerChannel controller, RequestContext context, int requestedTimeoutMs) {
         this.controller = controller;
         this.context = context;
         this.origin = context.getOrigin();
@@ -48,7 +48,7 @@ final class ControllerBatch<E, R> {
                 context.getLoop().getClock().getMonotonicMs());
     }
 
-    void addElement(E element, Consumer<R> resultSink) {
+    public void addElement(E element, Consumer<R> resultSink) {
         addElement(element, 0, resultSink);
     }
 
@@ -59,7 +59,7 @@ final class ControllerBatch<E, R> {
     /**
      * Passes each result to its sink and then runs {@code onComplete}, on a request worker unless the batch is empty.
      */
-    <S> void sendRequest(
+    public <S> void sendRequest(
             Function<List<E>, ControllerRequest<S>> createRequest,
             Function<S, List<R>> getResults,
             Runnable onComplete) {

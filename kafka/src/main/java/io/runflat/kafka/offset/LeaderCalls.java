@@ -53,10 +53,16 @@ final class LeaderCalls {
         } else if (!partitionIds.add(partitionId)) {
             errorSink.accept(Errors.INVALID_REQUEST);
         } else {
-            Shard shard = shards.getShard(partitionId);
-            ShardCalls group = callsByShard.computeIfAbsent(shard.getIndex(), _ -> new ShardCalls(shard.getLoop()));
-            group.calls.add(new LeaderCall(shard, partitionId, leaderEpoch, action, errorSink, group::onCallComplete));
+            addAuthorizedCall(partitionId, leaderEpoch, errorSink, action);
         }
+    }
+
+    /** For a later step of a request, whose first step has checked the permission. */
+    void addAuthorizedCall(
+            PartitionId partitionId, int leaderEpoch, Consumer<Errors> errorSink, LeaderCall.Action action) {
+        Shard shard = shards.getShard(partitionId);
+        ShardCalls group = callsByShard.computeIfAbsent(shard.getIndex(), _ -> new ShardCalls(shard.getLoop()));
+        group.calls.add(new LeaderCall(shard, partitionId, leaderEpoch, action, errorSink, group::onCallComplete));
     }
 
     void startCalls(long timeoutMs) {

@@ -90,6 +90,7 @@ public final class Follower {
                 && flowControl.isInIsr()
                 && log.getEndEpoch() == leaderEpoch
                 && replica.getInfo().isComplete(shard.getBrokerId())
+                && replica.hasAppliedDeletedPrefixes()
                 && shard.hasLease()
                 && !shard.areReadsStopped();
     }
@@ -202,10 +203,7 @@ public final class Follower {
         onAbsentRange.run();
     }
 
-    /**
-     * Precedes the marker of the forced election in the WAL, so no admitted replica has a log start of the discarded
-     * history.
-     */
+    /** Precedes the leader's check of the position, and so the marker of the forced election. */
     void onLogOutline(LogOutline leaderLog) {
         if (!replica.hasMissedForcedElection()) {
             return;
@@ -215,8 +213,10 @@ public final class Follower {
             LOG.warn("Two metadata histories have assigned leader epoch {} of {}", conflict.epoch(), replica);
             unsubscribe();
             onDiverged(findCommonEpochEnd(leaderLog, conflict.epoch()));
-        } else {
-            lowerLogStart(leaderLog);
+        } else if (HigherStartPolicy.shouldReplaceLog(replica, leaderLog)) {
+            CodeProbes.recordHit("replication.log_with_higher_start_replaced");
+            unsubscribe();
+            quarantineRecords(null);
         }
     }
 
@@ -232,17 +232,6 @@ public final class Follower {
             localEnd = log.getEpochHistory().findEpochEnd(leaderEnd.epoch());
         }
         return leaderEnd;
-    }
-
-    private void lowerLogStart(LogOutline leaderLog) {
-        LogStartRestoration.Result result = LogStartRestoration.lowerStart(replica, leaderLog);
-        if (result == LogStartRestoration.Result.LOWERED) {
-            LOG.info("Replica {} starts at offset {} again after a forced election", replica, leaderLog.startOffset());
-            onAbsentRange.run();
-        } else if (result == LogStartRestoration.Result.READ_PENDING) {
-            unsubscribe();
-            subscribeLater();
-        }
     }
 
     /** Truncates by epoch history, never by the high watermark, and lets the leader check the new log end. */

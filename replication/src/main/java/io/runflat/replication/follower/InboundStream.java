@@ -104,10 +104,10 @@ final class InboundStream {
         follower.onData(this, epoch, highWatermark, batches, index, length);
     }
 
-    /** The leader adopts a start that {@link LogStartRestoration} has kept. */
+    /** The leader adopts the highest log start of its followers, since the winner of a forced election may lack it. */
     private void reportOwnLogStart() {
         if (replica.getInfo().forcedElectionEpoch() >= 0 && replica.getLog().getStartOffset() > 0) {
-            onLogStart(replica.getLog().getStartOffset());
+            storeLogStart(replica.getLog().getStartOffset());
         }
     }
 
@@ -170,7 +170,11 @@ final class InboundStream {
     }
 
     void onLogStart(long leaderStartOffset) {
-        long startOffset = Math.clamp(leaderStartOffset, 0, replica.getLog().getCommittedOffset());
+        replica.getStaleReaders().recordLeaderStartOffset(replica.getInfo().leader(), leaderStartOffset);
+        storeLogStart(Math.clamp(leaderStartOffset, 0, replica.getLog().getCommittedOffset()));
+    }
+
+    private void storeLogStart(long startOffset) {
         replica.getLog().advanceStartOffset(startOffset, () -> {
             durableStartOffset = Math.max(durableStartOffset, startOffset);
             requestReport(true);

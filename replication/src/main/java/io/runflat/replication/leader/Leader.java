@@ -5,10 +5,13 @@ import static io.runflat.replication.protocol.FollowerMessages.BEFORE_MARKER;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.Checks;
 import io.runflat.common.CodeProbes;
+import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
 import io.runflat.control.protocol.AlterPartitionsRequest.Action;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.protocol.ConnectionKind;
@@ -33,6 +36,7 @@ public final class Leader implements OutboundStream.Listener {
     private final int epoch;
     private final ReplicaSet replicaSet = new ReplicaSet();
     private final ReplicaProgress self;
+    private final ProposalBatcher batcher;
     private final IsrProposer proposer;
     private final IsrPolicy isrPolicy;
     private final FollowerStreams streams;
@@ -57,6 +61,7 @@ public final class Leader implements OutboundStream.Listener {
         this.shard = replica.getShard();
         this.log = replica.getLog();
         this.epoch = replica.getInfo().leaderEpoch();
+        this.batcher = batcher;
         this.proposer = new IsrProposer(replica, batcher);
         this.logStart = new LogStartTracker(replica, replicaSet);
         this.expiry = new ExpiryConfirmation(replica, offset -> changeLogStart(offset, 0, null));
@@ -75,6 +80,7 @@ public final class Leader implements OutboundStream.Listener {
                         + shard.getLoop().getClock().getWallClockMs());
         self.receivedOffset = log.getEndOffset();
         self.complete = replica.isComplete();
+        applyDeletedPrefixes();
         onPartitionEpochChanged();
     }
 
@@ -204,6 +210,27 @@ public final class Leader implements OutboundStream.Listener {
         return logStart.getCommittedOffset();
     }
 
+    /**
+     * Reads end at the committed offset, so none returns a deleted record before the marker commits the rest of the
+     * prefix.
+     */
+    public void applyDeletedPrefixes() {
+        long offset = Math.min(replica.findDeletedEndOffset(), log.getCommittedOffset());
+        if (offset > log.getStartOffset()) {
+            CodeProbes.recordHit("replication.deleted_prefix_applied");
+            changeLogStart(offset, 0, null);
+        }
+    }
+
+    /** See {@link io.runflat.replication.Partition#recordLogStartWait}. */
+    public void onLogStartWait() {
+        if (logStart.isWaitingForReplicas()
+                && shard.getImage().clusterVersion() >= ClusterVersion.LATEST
+                && !replica.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
+            batcher.submitDeletion(replica.getId(), new LogPosition(epoch, log.getStartOffset()));
+        }
+    }
+
     /** After a forced election, a follower may report a start above this log's. */
     private void adoptFollowerLogStart() {
         for (ReplicaProgress member : replicaSet.getReplicas()) {
@@ -291,9 +318,6 @@ public final class Leader implements OutboundStream.Listener {
     public void onPartitionEpochChanged() {
         PartitionInfo info = replica.getInfo();
         proposer.settleProposal();
-        if (replicaSet.hasRequiredReplicaOutside(info.isr())) {
-            logStart.recordStaleReplica();
-        }
         replicaSet.applyInfo(info, shard.getTimeMs()).forEach(streams::closeStream);
         handover.updateState(!pendingAppends.isEmpty());
         onBrokersChanged();
@@ -332,7 +356,9 @@ public final class Leader implements OutboundStream.Listener {
         // A log that a shutdown has closed keeps its committed offset, which may be below the marker.
         if (!epochMarkerCommitted && log.getCommittedOffset() >= highWatermark) {
             epochMarkerCommitted = true;
+            applyDeletedPrefixes();
             logStart.onEpochMarkerCommitted();
+            tickTask.activate();
             adoptFollowerLogStart();
             replica.notifyListeners();
         }

@@ -3,6 +3,7 @@ package io.runflat.replication.leader;
 import io.runflat.common.CodeProbes;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
+import io.runflat.replication.protocol.FollowerMessages;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.PartitionLog;
@@ -12,22 +13,23 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commits the changes of a leader's log start. Clients learn of a deletion only once it is committed, so no record that
- * they saw deleted can return.
+ * Commits a leader's initial log start and its changes. Clients learn of a deletion only once it is committed, so no
+ * record that they saw deleted can return.
  *
- * <p>A change is <em>replicated</em> once no election can lower the log start below it. It is <em>committed</em> once
- * the read leases have also ended of the replicas that may lack it: earlier leaders, and followers that have left the
- * ISR.
+ * <p>A change is <em>replicated</em> once every ISR member has it, and every replica that can win a regular or recovery
+ * election. It is <em>committed</em> once the read leases of the {@link io.runflat.replication.state.StaleReaders} have
+ * also ended. A change within the metadata's deleted prefix needs no replica: it commits after one read lease, because
+ * any later lease comes with that metadata.
  */
 final class LogStartTracker {
-    private static final long NOT_REPLICATED = Long.MAX_VALUE;
+    private static final long UNKNOWN_TIME = Long.MAX_VALUE;
 
     private static final class Change {
         final long startOffset;
         /** The log end at the time of the change. */
         final long endOffset;
 
-        long commitTimeMs = NOT_REPLICATED;
+        long commitTimeMs = UNKNOWN_TIME;
         long deadlineMs = Long.MAX_VALUE;
 
         @Nullable
@@ -52,11 +54,14 @@ final class LogStartTracker {
     private final PartitionLog log;
     private final ReplicaSet replicaSet;
     private final long initialOffset;
+
+    /** An earlier leader may have shown this log start to clients. */
+    private final long minVisibleOffset;
+
     private final List<Change> changes = new ArrayList<>();
     private long trackedOffset;
     private long replicatedOffset;
     private long committedOffset;
-    private long staleReadEndMs;
 
     LogStartTracker(ReplicaState replica, ReplicaSet replicaSet) {
         this.replica = replica;
@@ -64,16 +69,13 @@ final class LogStartTracker {
         this.log = replica.getLog();
         this.replicaSet = replicaSet;
         this.initialOffset = log.getStartOffset();
+        this.minVisibleOffset = Math.max(initialOffset, replica.findDeletedEndOffset());
         this.trackedOffset = initialOffset;
         this.replicatedOffset = initialOffset;
-        this.committedOffset = initialOffset == 0 ? 0 : Partition.UNKNOWN_OFFSET;
-        if (replica.getInfo().leaderEpoch() > 0) {
-            recordStaleReplica();
-        }
     }
 
     long getCommittedOffset() {
-        return committedOffset;
+        return committedOffset < minVisibleOffset ? Partition.UNKNOWN_OFFSET : committedOffset;
     }
 
     /** A follower must have made this log start durable before its admission. */
@@ -90,6 +92,11 @@ final class LogStartTracker {
         return log.getStartOffset() > trackedOffset;
     }
 
+    /** Returns whether a change waits for a replica, rather than for the end of a read lease. */
+    boolean isWaitingForReplicas() {
+        return changes.stream().anyMatch(change -> change.commitTimeMs == UNKNOWN_TIME);
+    }
+
     /**
      * {@code callback} runs at the commit, or with an error after {@code timeoutMs}. The change itself never expires.
      */
@@ -101,16 +108,12 @@ final class LogStartTracker {
         trackedOffset = Math.max(trackedOffset, startOffset);
     }
 
-    /** The initial log start precedes the marker on every stream, so it commits with the marker. */
+    /** The initial log start precedes the marker on every stream, so it is replicated with the marker. */
     void onEpochMarkerCommitted() {
-        committedOffset = Math.max(committedOffset, initialOffset);
-    }
-
-    /** Called when a replica may still serve reads although changes no longer wait for it. */
-    void recordStaleReplica() {
-        long leaseMs = Math.max(shard.getLeaseDurationMs(), ReplicationSender.RECENT_RESPONSE_MS);
-        // The margin covers the heartbeat's round trip, one tick and clock drift.
-        staleReadEndMs = shard.getTimeMs() + leaseMs + leaseMs / 8;
+        if (initialOffset > committedOffset) {
+            changes.add(new Change(initialOffset, FollowerMessages.BEFORE_MARKER));
+            commitChanges();
+        }
     }
 
     void commitChanges() {
@@ -120,13 +123,7 @@ final class LogStartTracker {
         long nowMs = shard.getTimeMs();
         List<Change> committed = new ArrayList<>();
         for (Change change : changes) {
-            if (change.commitTimeMs == NOT_REPLICATED && isReplicated(change)) {
-                replicatedOffset = Math.max(replicatedOffset, change.startOffset);
-                change.commitTimeMs = staleReadEndMs;
-                if (nowMs < staleReadEndMs) {
-                    CodeProbes.recordHit("replication.log_start_awaits_lease");
-                }
-            }
+            change.commitTimeMs = Math.min(change.commitTimeMs, computeCommitTimeMs(change));
             if (nowMs >= change.commitTimeMs) {
                 committedOffset = Math.max(committedOffset, change.startOffset);
                 committed.add(change);
@@ -138,6 +135,20 @@ final class LogStartTracker {
         List.copyOf(changes).stream()
                 .filter(change -> nowMs > change.deadlineMs)
                 .forEach(change -> change.completeRequest(PartitionError.REQUEST_TIMED_OUT));
+    }
+
+    private long computeCommitTimeMs(Change change) {
+        if (isReplicated(change)) {
+            replicatedOffset = Math.max(replicatedOffset, change.startOffset);
+            long readEndTimeMs = replica.getStaleReaders().getReadEndTimeMs(change.startOffset);
+            if (shard.getTimeMs() < readEndTimeMs) {
+                CodeProbes.recordHit("replication.log_start_awaits_lease");
+            }
+            return readEndTimeMs;
+        }
+        return change.startOffset <= replica.findDeletedEndOffset()
+                ? shard.getTimeMs() + shard.getMaxReadLeaseMs()
+                : UNKNOWN_TIME;
     }
 
     /** The log start precedes all later batches on every stream, so the commit of one of them needs no stalled disk. */

@@ -41,10 +41,6 @@ final class ReplicaSet {
         return null;
     }
 
-    boolean hasRequiredReplicaOutside(List<Integer> isr) {
-        return replicas.stream().anyMatch(replica -> replica.isRequired() && !isr.contains(replica.brokerId));
-    }
-
     /** Adopts a new partition epoch, which settles every proposal, and returns the replicas that it removed. */
     List<ReplicaProgress> applyInfo(PartitionInfo info, long nowMs) {
         List<ReplicaProgress> removed = new ArrayList<>(replicas);

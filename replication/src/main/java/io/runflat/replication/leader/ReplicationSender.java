@@ -33,7 +33,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
     /** One turn of a stream in the rotation. */
     static final int MAX_CHUNK_BYTES = 256 * 1024;
     /** The duration of a read lease from the ISR. */
-    static final long RECENT_RESPONSE_MS = 1_000;
+    private static final long RECENT_RESPONSE_MS = ShardContext.FOLLOWER_LEASE_MS;
 
     private static final long NOT_WAITING = Long.MAX_VALUE;
     private static final int MAX_MESSAGE_BYTES = 512 * 1024;

@@ -4,7 +4,6 @@ import io.runflat.common.DirectoryHealth;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.ReportPositionsRequest;
-import io.runflat.control.protocol.ReportPositionsRequest.Deletion;
 import io.runflat.control.protocol.ReportPositionsRequest.Reply;
 import io.runflat.control.protocol.ReportPositionsRequest.Search;
 import io.runflat.lifecycle.ControllerChannel;
@@ -46,8 +45,6 @@ final class PositionReporter {
     private final int shardIndex;
     private final int shardCount;
     private final Ticker.Task reportTask;
-    /** The previous start offset of each log whose {@link Deletion} is not durable yet. */
-    private final Map<PartitionLog, Long> previousStartOffsets = new HashMap<>();
 
     private Map<ElectionId, Long> startTimesMs = new HashMap<>();
     private long nextReportTimeMs;
@@ -107,38 +104,8 @@ final class PositionReporter {
                 isSearchComplete
                         ? new Search(image.version(), shardIndex, shardCount, logs.listKnownBrokerIds())
                         : null);
-        controller.send(request, REQUEST_TIMEOUT_MS, shard.getLoop(), response -> {
-            requestInFlight = false;
-            if (response.deletions() != null) {
-                applyDeletions(response.deletions());
-            }
-        });
+        controller.send(request, REQUEST_TIMEOUT_MS, shard.getLoop(), _ -> requestInFlight = false);
         return true;
-    }
-
-    private void applyDeletions(List<Deletion> deletions) {
-        Map<ElectionId, Deletion> deletionsByElection = new HashMap<>();
-        deletions.forEach(deletion ->
-                deletionsByElection.put(new ElectionId(deletion.partitionId(), deletion.leaderEpoch()), deletion));
-        for (ReplicaState replica : findRecoveringLogs(shard.getImage()).toList()) {
-            Deletion deletion = deletionsByElection.get(
-                    new ElectionId(replica.getId(), replica.getInfo().leaderEpoch()));
-            if (deletion != null
-                    && deletion.directoryId().equals(replica.getDirectory().getId())) {
-                applyDeletion(replica.getLog(), deletion);
-            }
-        }
-    }
-
-    private void applyDeletion(PartitionLog log, Deletion deletion) {
-        if (deletion.logStartOffset() <= log.getStartOffset() || previousStartOffsets.containsKey(log)) {
-            return;
-        }
-        if (log.getCommittedOffset() < deletion.logStartOffset()) {
-            log.advanceCommittedOffset(deletion.prefixEndOffset());
-        }
-        previousStartOffsets.put(log, log.getStartOffset());
-        log.advanceStartOffset(deletion.logStartOffset(), () -> previousStartOffsets.remove(log));
     }
 
     private Stream<ReplicaState> findRecoveringLogs(ClusterImage image) {
@@ -176,8 +143,7 @@ final class PositionReporter {
                 replica.getInfo().leaderEpoch(),
                 replica.getDirectory().getId(),
                 replica.getLog().getEndPosition(),
-                previousStartOffsets.getOrDefault(
-                        replica.getLog(), replica.getLog().getStartOffset()),
+                replica.getLog().getStartOffset(),
                 !replica.isComplete(),
                 listMissingRanges(replica.getLog()),
                 replica.getDirectory().hasDiscardedFrame(),

@@ -95,6 +95,9 @@ final class Replica implements Partition, PartitionLog.Listener {
             applyConfig();
         }
         PartitionInfo info = state.getInfo();
+        if (leader != null && info.leaderEpoch() == previous.leaderEpoch()) {
+            leader.applyDeletedPrefixes();
+        }
         if (info.partitionEpoch() == previous.partitionEpoch()) {
             return;
         }
@@ -293,6 +296,13 @@ final class Replica implements Partition, PartitionLog.Listener {
     @Override
     public long getCommittedLogStartOffset() {
         return leader == null ? UNKNOWN_OFFSET : leader.getCommittedLogStartOffset();
+    }
+
+    @Override
+    public void recordLogStartWait() {
+        if (leader != null) {
+            leader.onLogStartWait();
+        }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.runflat.replication.state;
 
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerSetting;
@@ -26,6 +27,7 @@ public final class ReplicaState {
     private final LogStore store;
     private final PartitionLog log;
     private final UnsequencedProducers unsequencedProducers = new UnsequencedProducers();
+    private final StaleReaders staleReaders;
     private TopicInfo topic;
     private PartitionInfo info;
     private long leaderHighWatermark;
@@ -47,6 +49,7 @@ public final class ReplicaState {
         this.log = log;
         this.topic = topic;
         this.info = topic.partitions().get(log.getPartitionId().index());
+        this.staleReaders = new StaleReaders(shard, info);
     }
 
     public PartitionId getId() {
@@ -96,8 +99,33 @@ public final class ReplicaState {
     }
 
     public void setTopic(TopicInfo topic) {
+        PartitionInfo previous = info;
         this.topic = topic;
         this.info = topic.partitions().get(getId().index());
+        staleReaders.applyInfo(previous, info);
+    }
+
+    public StaleReaders getStaleReaders() {
+        return staleReaders;
+    }
+
+    /** Returns the offset at which {@link PartitionInfo#deletedPrefixes} end in this log, or 0. */
+    public long findDeletedEndOffset() {
+        long endOffset = 0;
+        for (LogPosition prefix : info.deletedPrefixes()) {
+            LogPosition epochEnd = log.getEpochHistory().findEpochEnd(prefix.epoch());
+            if (epochEnd != null) {
+                endOffset = Math.max(endOffset, Math.min(prefix.offset(), epochEnd.offset()));
+            }
+        }
+        return endOffset;
+    }
+
+    /** The first prefix has the highest offset, so a log that has passed it needs no search. */
+    public boolean hasAppliedDeletedPrefixes() {
+        return info.deletedPrefixes().isEmpty()
+                || info.deletedPrefixes().getFirst().offset() <= log.getStartOffset()
+                || findDeletedEndOffset() <= log.getStartOffset();
     }
 
     /** Ignores a value at or below the current one. */

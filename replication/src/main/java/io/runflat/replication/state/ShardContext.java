@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What all replicas of one shard share: identity, metadata, time and listener notification. */
 public final class ShardContext {
+    /** The responses of all followers let a leader serve reads for this long without the controller's lease. */
+    public static final long FOLLOWER_LEASE_MS = 1_000;
+
     private static final long NOT_REGISTERED = -1;
 
     private static final int DELAY_SMOOTHING_SAMPLES = 8;
@@ -127,6 +130,13 @@ public final class ShardContext {
 
     public long getLeaseDurationMs() {
         return TimeUnit.NANOSECONDS.toMillis(leaseDurationNanos);
+    }
+
+    /** Returns for how long a replica may serve reads after the last message from the controller or its followers. */
+    public long getMaxReadLeaseMs() {
+        long leaseMs = Math.max(getLeaseDurationMs(), FOLLOWER_LEASE_MS);
+        // The margin covers the heartbeat's round trip, one tick and clock drift.
+        return leaseMs + leaseMs / 8;
     }
 
     /** Reads the clock and not the ticker, because a pause of this process must end the lease. */

@@ -2,6 +2,7 @@ package io.runflat.simulator.check;
 
 import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
+import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import java.util.Collection;
 import java.util.Map;
@@ -18,6 +19,7 @@ public final class CommittedLog {
     private final NavigableMap<Long, ProducedBatch> producedBatchesByOffset = new TreeMap<>();
     private final NavigableMap<Integer, Long> endOffsetsByEpoch = new TreeMap<>();
     private final NavigableMap<Integer, Long> startOffsetsByEpoch = new TreeMap<>();
+    private final NavigableMap<Integer, Long> requestedOffsetsByEpoch = new TreeMap<>();
 
     private long endOffset;
     private long permittedStartOffset;
@@ -35,6 +37,17 @@ public final class CommittedLog {
     /** Called before a request or a retention setting may delete the records below {@code offset}. */
     public void permitStartOffset(long offset) {
         permittedStartOffset = Math.max(permittedStartOffset, offset);
+    }
+
+    /** Called before the leader of the epoch of {@code prefix} requests its deletion. */
+    public void permitDeletion(LogPosition prefix) {
+        requestedOffsetsByEpoch.merge(prefix.epoch(), prefix.offset(), Math::max);
+        permitStartOffset(prefix.offset());
+    }
+
+    /** Returns the highest offset of the deletions that were requested in {@code leaderEpoch} or later. */
+    long getRequestedOffsetSince(int leaderEpoch) {
+        return requestedOffsetsByEpoch.tailMap(leaderEpoch).values().stream().reduce(0L, Math::max);
     }
 
     /** Returns the leader epoch of the last batch that was read below {@code offset}. */

@@ -3,17 +3,23 @@ package io.runflat.simulator.check;
 import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.common.CodeProbes;
+import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.TopicConfig;
+import io.runflat.replication.Partition;
+import io.runflat.simulator.cluster.SimulatedBroker;
+import io.runflat.storage.EpochHistory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 
 /**
  * Checks that each log start follows from a request, or from settings that were the controller's committed ones while
- * the committed log exceeded them. It uses no size or time of a replica.
+ * the committed log exceeded them. It uses no size or time of a replica. Also checks that no replica serves a record
+ * that a leader has shown as deleted. A leader epoch and an offset identify a record, even after a forced election.
  */
 final class DeletionChecker {
     /** The settings of a partition, with the time and the committed end offset at which they last applied. */
@@ -23,6 +29,9 @@ final class DeletionChecker {
     private final LongSupplier nowMs;
     private final Map<PartitionId, TopicConfig> currentConfigs = new HashMap<>();
     private final Map<PartitionId, List<Period>> pastPeriods = new HashMap<>();
+
+    /** By the epoch that appended them, the end of the records that a leader has shown as deleted. */
+    private final Map<PartitionId, Map<Integer, Long>> deletedOffsets = new HashMap<>();
 
     DeletionChecker(HistoryChecker history, LongSupplier nowMs) {
         this.history = history;
@@ -53,6 +62,58 @@ final class DeletionChecker {
                 log.getPermittedStartOffset(),
                 periods);
         log.permitStartOffset(startOffset);
+    }
+
+    /**
+     * For a topic without retention. A request must not delete a record that a later leader appended at its offsets.
+     */
+    void checkRequestedStartOffset(Object broker, Partition replica) {
+        long startOffset = replica.getLogStartOffset();
+        int epoch = replica.getEpochHistory().findEpochOfOffset(startOffset - 1);
+        long requestedOffset = history.getLog(replica.getId()).getRequestedOffsetSince(epoch);
+        checkPromise(
+                startOffset <= requestedOffset,
+                "P1: %s has deleted offset %d of epoch %d in %s, but no request since that epoch exceeds %d",
+                broker,
+                startOffset - 1,
+                epoch,
+                replica.getId(),
+                requestedOffset);
+    }
+
+    /** Returns whether the committed log start of {@code replica} shows further records as deleted. */
+    boolean recordCommittedStartOffset(Partition replica) {
+        Map<Integer, Long> offsetsByEpoch = deletedOffsets.computeIfAbsent(replica.getId(), _ -> new HashMap<>());
+        EpochHistory epochs = replica.getEpochHistory();
+        boolean hasNewRecords = false;
+        long endOffset = replica.getCommittedLogStartOffset();
+        int epoch = endOffset > 0 ? epochs.findEpochOfOffset(endOffset - 1) : LogPosition.NO_EPOCH;
+        while (epoch != LogPosition.NO_EPOCH && endOffset > offsetsByEpoch.getOrDefault(epoch, 0L)) {
+            hasNewRecords = true;
+            offsetsByEpoch.put(epoch, endOffset);
+            LogPosition previousEnd = Objects.requireNonNullElse(epochs.findEpochEnd(epoch - 1), LogPosition.EMPTY);
+            epoch = previousEnd.epoch();
+            endOffset = previousEnd.offset();
+        }
+        return hasNewRecords;
+    }
+
+    /** The deleted records of a log are a prefix, so its first record decides. */
+    void checkNoDeletedRecordIsServed(SimulatedBroker broker, Partition replica) {
+        long offset = replica.getLogStartOffset();
+        int epoch = replica.getEpochHistory().findEpochOfOffset(offset);
+        long deletedOffset =
+                deletedOffsets.getOrDefault(replica.getId(), Map.of()).getOrDefault(epoch, 0L);
+        checkPromise(
+                offset >= Math.min(deletedOffset, replica.getHighWatermark())
+                        || !(replica.isLeadershipConfirmed()
+                                || replica.canServeFollowerReads(Objects.requireNonNullElse(broker.findRack(), ""))),
+                "P2: %s serves offset %d of epoch %d in %s, although a leader has shown log start offset %d",
+                broker,
+                offset,
+                epoch,
+                replica.getId(),
+                deletedOffset);
     }
 
     private Period createPeriod(PartitionId partitionId, TopicConfig config) {

@@ -76,7 +76,9 @@ public final class MetadataChecker {
                 "P4: the leader, ISR and replicas of %s are inconsistent: %s",
                 partitionId,
                 after);
-        if (before != null) {
+        if (before != null
+                && !after.equals(after.deletedPrefixes().stream()
+                        .reduce(before, PartitionInfo::withDeletedPrefix, (_, last) -> last))) {
             int minLeaderEpoch = before.leaderEpoch() + (after.leader() == before.leader() ? 0 : 1);
             checkPromise(
                     after.partitionEpoch() > before.partitionEpoch() && after.leaderEpoch() >= minLeaderEpoch,

@@ -10,6 +10,7 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shards;
+import io.runflat.simulator.cluster.Scenario;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
 import io.runflat.simulator.cluster.SimulatedDisk;
@@ -17,6 +18,7 @@ import io.runflat.storage.DataDirectory;
 import io.runflat.storage.PartitionLog;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Checks every replica whenever it changes, and reads what it commits, so that all replicas are compared. */
@@ -42,14 +44,37 @@ public final class ReplicaChecker {
 
     /** Called on the replica's event loop when it opens. */
     public void observeReplica(SimulatedBroker broker, Partition partition) {
-        partition.addListener(new Observer(broker, partition));
+        partition.addListener(() -> checkDeletions(broker, partition));
+        if (!losesRecords()) {
+            partition.addListener(new Observer(broker, partition));
+        }
+    }
+
+    private boolean losesRecords() {
+        return cluster.getConfig().scenario() == Scenario.FORCED_ELECTIONS;
+    }
+
+    private void checkDeletions(SimulatedBroker broker, Partition partition) {
+        if (partition.isClosed()) {
+            return;
+        }
+        if (losesRecords()) {
+            deletions.checkRequestedStartOffset(broker, partition);
+        }
+        boolean hasNewDeletion = deletions.recordCommittedStartOffset(partition);
+        for (SimulatedBroker reader : hasNewDeletion ? cluster.getBrokers() : List.of(broker)) {
+            Partition replica = reader.findPartition(partition.getId());
+            if (replica != null && !replica.isClosed()) {
+                deletions.checkNoDeletedRecordIsServed(reader, replica);
+            }
+        }
     }
 
     /** Checks that no election could lose committed data now, which finds a bug without the faults that expose it. */
     void checkElectionPremises(PartitionId partitionId) {
         ClusterImage image = cluster.getCommittedImage();
         PartitionInfo info = image.findPartition(partitionId);
-        if (info != null) {
+        if (info != null && !losesRecords()) {
             checkInSyncReplicas(image, partitionId, info);
             checkIntactReplicas(image, partitionId, info);
             copyChecker.checkCopies(

@@ -21,7 +21,12 @@ public enum Scenario {
     /** The network of one broker is slow, or that of all. Only an outlier is demoted, within 5 s. */
     SLOW_NETWORK(1),
     /** Like {@link #MIXED} without lost data, and then one broker or disk never returns. Runs only on request. */
-    PERMANENT_LOSS(0);
+    PERMANENT_LOSS(0),
+    /**
+     * Like {@link #MIXED} without lost data, while records are deleted and outdated replicas win forced elections. Only
+     * the promises about deletions hold. Runs only on request.
+     */
+    FORCED_ELECTIONS(0);
 
     private final int weight;
 

@@ -103,7 +103,8 @@ public record SimulationConfig(
                                 || (scenario == Scenario.TIME_RETENTION && TIME_RETENTION_FAULT_TYPES.contains(type))
                                 || (scenario == Scenario.RETENTION_CHANGES && RETENTION_FAULT_TYPES.contains(type))
                                 || (hasPermanentLoss && REPLICA_CHANGE_FAULT_TYPES.contains(type)))
-                        .filter(type -> !hasPermanentLoss || !DATA_LOSS_FAULT_TYPES.contains(type))
+                        .filter(type -> !(hasPermanentLoss || scenario == Scenario.FORCED_ELECTIONS)
+                                || !DATA_LOSS_FAULT_TYPES.contains(type))
                         .toList());
     }
 
@@ -119,6 +120,7 @@ public record SimulationConfig(
         return switch (scenario) {
             case SLOW_NETWORK -> random.nextInt(17_000, 25_000);
             case CONTROLLER_ISOLATION -> random.nextInt(10_000, 20_000);
+            case FORCED_ELECTIONS -> random.nextInt(20_000, 40_000);
             default -> random.nextInt(5_000, 20_000);
         };
     }

@@ -55,6 +55,9 @@ public final class SimulatedFaultInjector {
             singleFaults.startFaults();
             return;
         }
+        if (cluster.getConfig().scenario() == Scenario.FORCED_ELECTIONS) {
+            new ForcedElections(cluster, timer).startFaults();
+        }
         active = !cluster.getConfig().faultTypes().isEmpty();
         cluster.addImageListener(this::followMetadataChange);
         if (random.nextBoolean()) {

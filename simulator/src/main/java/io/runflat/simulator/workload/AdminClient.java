@@ -15,7 +15,6 @@ import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.Partition;
-import io.runflat.replication.PartitionError;
 import io.runflat.simulator.check.HistoryChecker;
 import io.runflat.simulator.check.KeyValueChecker;
 import io.runflat.simulator.cluster.Randomness;
@@ -173,32 +172,13 @@ public final class AdminClient extends SimulatedClient {
         });
     }
 
-    /** Calls the replicas directly, because DeleteRecords shows neither the topic ID nor the leader epoch. */
     public void trimLog() {
         TopicInfo topic = cluster.getCommittedImage().topicsByName().get(Randomness.pickElement(random, topicNames));
         if (topic != null) {
             PartitionId partitionId = new PartitionId(
                     topic.id(), random.nextInt(topic.partitions().size()));
-            cluster.getBrokers().forEach(broker -> trimReplica(broker, partitionId));
+            new RecordDeleter(cluster, history, random).deleteRecords(partitionId);
         }
-    }
-
-    private void trimReplica(SimulatedBroker broker, PartitionId partitionId) {
-        broker.runOnReplica(partitionId, partition -> {
-            if (partition.checkLeader(Partition.ANY_EPOCH) == PartitionError.NONE) {
-                long highWatermark = partition.getHighWatermark();
-                long offset = random.nextBoolean() ? highWatermark : random.nextLong(highWatermark + 1);
-                history.getLog(partition.getId()).permitStartOffset(offset);
-                LOG.info("Trimming {} to offset {}", partition.getId(), offset);
-                int leaderEpoch = partition.getInfo().leaderEpoch();
-                partition.advanceLogStartOffset(offset, TIMEOUT_MS, error -> {
-                    LOG.debug("Trim result: {}", error);
-                    if (error == PartitionError.NONE) {
-                        history.getLog(partition.getId()).recordAcknowledgedStartOffset(leaderEpoch, offset);
-                    }
-                });
-            }
-        });
     }
 
     private void createTopic(String name) {
@@ -211,7 +191,9 @@ public final class AdminClient extends SimulatedClient {
             settings.put("segment.ms", Integer.toString(Randomness.drawLogUniform(random, 100, 3_000)));
             settings.put("delete.retention.ms", Integer.toString(Randomness.drawLogUniform(random, 1, 2_000)));
             settings.put("min.cleanable.dirty.ratio", Double.toString(random.nextDouble(0.6)));
-        } else if (cluster.getConfig().retentionMs() < 0 && random.nextInt(4) == 0) {
+        } else if (cluster.getConfig().retentionMs() < 0
+                && cluster.getConfig().scenario() != Scenario.FORCED_ELECTIONS
+                && random.nextInt(4) == 0) {
             settings.put("retention.bytes", Integer.toString(Randomness.drawLogUniform(random, 4 << 10, 128 << 10)));
         }
         var topic = new CreateTopicsRequest.Topic(

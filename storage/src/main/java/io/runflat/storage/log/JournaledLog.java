@@ -2,12 +2,9 @@ package io.runflat.storage.log;
 
 import io.netty.buffer.Unpooled;
 import io.runflat.storage.LogConfig;
-import io.runflat.storage.LogOutline;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.segment.Extent;
-import io.runflat.storage.segment.Segment;
 import io.runflat.storage.wal.EntryHeader;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -95,21 +92,6 @@ final class JournaledLog {
             changeStart(offset, Math.max(state.getFirstBatchOffset(), state.findDamageEnd(offset)));
             shard.deleteSegmentsWhenDurable(state.removeSegmentsBelowStart());
         }
-    }
-
-    void lowerStartOffset(LogOutline source, long retainedOffset) {
-        if (closed) {
-            return;
-        }
-        long bytesPerOffset =
-                state.getSizeBytes() / Math.max(1, state.tail.getEndOffset() - state.getFirstBatchOffset());
-        long absentBytes = bytesPerOffset * Math.max(0, retainedOffset - source.firstBatchOffset());
-        recordRemovalOfDamage();
-        List<Segment> unused = state.lowerStartOffset(retainedOffset, absentBytes, source);
-        journal.logMutation(
-                EntryHeader.Type.LOWER_START,
-                source.writeTo(Unpooled.buffer().writeLong(retainedOffset).writeLong(absentBytes)));
-        shard.deleteSegmentsWhenDurable(unused);
     }
 
     /** Does nothing unless {@code boundary}, a batch boundary, is between the first batch and the start offset. */

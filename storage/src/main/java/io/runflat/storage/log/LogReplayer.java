@@ -117,7 +117,7 @@ public final class LogReplayer {
                 log.removeSegmentsBelowStart();
             }
             case LOWER_START ->
-                log.lowerStartOffset(payload.readLong(), payload.readLong(), LogOutline.readFrom(payload));
+                log.replayLowerStart(payload.readLong(), payload.readLong(), LogOutline.readFrom(payload));
             case SNAPSHOT_PIECE -> {
                 int pieceFormatVersion = payload.readByte();
                 log.addSnapshotPiece(payload.readBoolean(), payload, pieceFormatVersion, nowMs);

@@ -48,7 +48,7 @@ public final class LogState {
     /** The version of the last WAL entry. */
     long version;
 
-    /** Changes when committed data is discarded or the start offset falls, which voids the writes in flight. */
+    /** Changes when committed data is discarded, which voids the writes in flight. */
     private int generation;
 
     /** Rises whenever the start offset changes or a range is replaced. */
@@ -276,15 +276,16 @@ public final class LogState {
         integrity.removeDamage(0, firstBatchOffset);
     }
 
-    /** See {@link io.runflat.storage.PartitionLog#lowerStartOffset}. Returns the unused segments. */
-    List<Segment> lowerStartOffset(long retainedOffset, long absentBytes, LogOutline source) {
+    /**
+     * Replays an entry of format version 3: adopts the lower start offset of {@code source} and its earlier epochs, and
+     * leaves the offsets below {@code retainedOffset} absent.
+     */
+    void replayLowerStart(long retainedOffset, long absentBytes, LogOutline source) {
         checkState(
                 source.startOffset() < startOffset && retainedOffset <= tail.getCommittedOffset(),
                 "Start offset does not fall, or retained offset is not committed: newStartOffset=%s, retainedOffset=%s",
                 source.startOffset(),
                 retainedOffset);
-        generation++;
-        removalCount++;
         epochs.prependEpochMarkers(source.markers());
         startOffset = source.startOffset();
         // Replay may have found a higher first batch, and deleted the segment before it.
@@ -292,8 +293,7 @@ public final class LogState {
         firstBatchOffset = Math.min(source.firstBatchOffset(), holeEndOffset);
         integrity.removeDamage(0, holeEndOffset);
         OffsetRange range = new OffsetRange(firstBatchOffset, holeEndOffset);
-        return extents.replacePrefix(
-                Extent.coverSegment(Segment.createHole(partitionId, range, absentBytes, Long.MAX_VALUE)));
+        extents.replacePrefix(Extent.coverSegment(Segment.createHole(partitionId, range, absentBytes, Long.MAX_VALUE)));
     }
 
     /** Sets the offsets of a new log from its image. */

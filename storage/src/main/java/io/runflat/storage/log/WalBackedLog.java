@@ -231,12 +231,6 @@ final class WalBackedLog implements PartitionLog {
     }
 
     @Override
-    public void lowerStartOffset(LogOutline source, long retainedOffset) {
-        core.lowerStartOffset(source, retainedOffset);
-        coldReader.removeWindows(0, Long.MAX_VALUE);
-    }
-
-    @Override
     public LogOutline createOutline() {
         return new LogOutline(
                 getStartOffset(),

@@ -51,7 +51,7 @@ public record EntryHeader(Type type, long logId, long version, long committedOff
         /** Names a synced segment that replaces its offsets. */
         @WireTag(12)
         REPLACE,
-        /** Since format version 3. Lowers the start offset, and leaves the offsets up to the retained data absent. */
+        /** Only in format version 3. Lowers the start offset, and leaves the offsets up to the retained data absent. */
         @WireTag(13)
         LOWER_START
     }

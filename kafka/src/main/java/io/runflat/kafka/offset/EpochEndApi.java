@@ -1,7 +1,6 @@
 package io.runflat.kafka.offset;
 
 import io.runflat.common.LogPosition;
-import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
@@ -14,12 +13,6 @@ import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shards;
 import java.util.Objects;
-import org.apache.kafka.common.message.DeleteRecordsRequestData;
-import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
-import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
-import org.apache.kafka.common.message.DeleteRecordsResponseData;
-import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
-import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
@@ -30,14 +23,14 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** OffsetForLeaderEpoch and DeleteRecords. */
-public final class LogRangeApis implements ApiFamily {
+/** OffsetForLeaderEpoch. */
+public final class EpochEndApi implements ApiFamily {
     /** The only version of OffsetForLeaderEpoch that librdkafka sends. The Java client sends later ones. */
     private static final short LIBRDKAFKA_EPOCH_QUERY_VERSION = 2;
 
     private final Shards shards;
 
-    public LogRangeApis(Shards shards) {
+    public EpochEndApi(Shards shards) {
         this.shards = shards;
     }
 
@@ -50,13 +43,6 @@ public final class LogRangeApis implements ApiFamily {
                 OffsetForLeaderEpochRequestData.class,
                 AccessRule.checkInHandler(),
                 this::findEpochEnds);
-        registry.registerApi(
-                ApiKeys.DELETE_RECORDS,
-                0,
-                2,
-                DeleteRecordsRequestData.class,
-                AccessRule.checkInHandler(),
-                this::deleteRecords);
     }
 
     private void findEpochEnds(OffsetForLeaderEpochRequestData request, RequestContext context) {
@@ -113,36 +99,5 @@ public final class LogRangeApis implements ApiFamily {
         boolean isEpochIntact = storedEnd != null && storedEnd.epoch() == epoch && info.forcedElectionEpoch() <= epoch;
         boolean includesLaterEpochs = version == LIBRDKAFKA_EPOCH_QUERY_VERSION && isEpochIntact;
         return Partitions.findEpochEnd(leader, includesLaterEpochs ? Math.max(epoch, info.leaderEpoch() - 1) : epoch);
-    }
-
-    private void deleteRecords(DeleteRecordsRequestData request, RequestContext context) {
-        DeleteRecordsResponseData response = new DeleteRecordsResponseData()
-                .setTopics(new DeleteRecordsResponseData.DeleteRecordsTopicResultCollection(
-                        request.topics().size()));
-        LeaderCalls calls = new LeaderCalls(
-                shards, context.getPermissions(), AclOperation.DELETE, () -> context.sendResponse(response));
-        int timeoutMs = RequestTimeouts.limitTimeout(request.timeoutMs());
-        RequestOrigin origin = context.getOrigin();
-        for (DeleteRecordsTopic topic : request.topics()) {
-            DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult()
-                    .setPartitions(new DeleteRecordsResponseData.DeleteRecordsPartitionResultCollection(
-                            topic.partitions().size()))
-                    .setName(topic.name());
-            response.topics().add(topicResult);
-            for (DeleteRecordsPartition partition : topic.partitions()) {
-                DeleteRecordsPartitionResult result = new DeleteRecordsPartitionResult()
-                        .setPartitionIndex(partition.partitionIndex())
-                        .setLowWatermark(-1);
-                topicResult.partitions().add(result);
-                calls.addCall(
-                        topic.name(),
-                        partition.partitionIndex(),
-                        Partition.ANY_EPOCH,
-                        error -> result.setErrorCode(error.code()),
-                        new RecordDeletion(partition.offset(), origin, timeoutMs, result));
-            }
-        }
-        // A close that arrived together with the request is handled before this task.
-        context.getLoop().scheduleNanos(0, () -> calls.startCalls(timeoutMs));
     }
 }

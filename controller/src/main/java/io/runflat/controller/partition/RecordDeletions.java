@@ -1,0 +1,50 @@
+package io.runflat.controller.partition;
+
+import io.runflat.common.LogPosition;
+import io.runflat.control.log.MetadataWriter;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.DeleteRecordsRequest;
+import io.runflat.control.protocol.Outcome;
+import io.runflat.controller.validation.EpochChecks;
+import io.runflat.controller.validation.RejectionException;
+import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.MetadataRecord;
+import io.runflat.metadata.PartitionInfo;
+
+/** Stores the deleted prefixes of partitions, which every later leader applies. */
+public final class RecordDeletions {
+    private final MetadataWriter writer;
+
+    public RecordDeletions(MetadataWriter writer) {
+        this.writer = writer;
+    }
+
+    public Outcome.Response deleteRecords(DeleteRecordsRequest request) {
+        return RejectionException.collectOutcomes(request.deletions(), this::applyDeletion);
+    }
+
+    private void applyDeletion(DeleteRecordsRequest.Deletion deletion) {
+        PartitionInfo partition = EpochChecks.requirePartition(writer.getState(), deletion.partitionId());
+        validatePrefix(partition, deletion.prefix());
+        // The partition epoch stays, or frequent deletions would invalidate every ISR proposal.
+        PartitionInfo changed = partition.withDeletedPrefix(deletion.prefix());
+        if (!changed.equals(partition)) {
+            writer.writeRecord(new MetadataRecord.Partition(deletion.partitionId(), changed));
+        }
+    }
+
+    private void validatePrefix(PartitionInfo partition, LogPosition prefix) {
+        int clusterVersion = writer.getState().getClusterVersion();
+        if (clusterVersion < ClusterVersion.LATEST || prefix.offset() < 0) {
+            throw new RejectionException(
+                    ControllerError.INVALID_REQUEST,
+                    "Cannot store the deleted prefix " + prefix + " in cluster version " + clusterVersion);
+        }
+        if (prefix.epoch() != partition.leaderEpoch() || partition.recovering()) {
+            throw new RejectionException(
+                    ControllerError.STALE_LEADER_EPOCH,
+                    "The deletion names leader epoch " + prefix.epoch() + ", but the partition is in epoch "
+                            + partition.leaderEpoch());
+        }
+    }
+}

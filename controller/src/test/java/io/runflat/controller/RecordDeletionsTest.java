@@ -1,0 +1,68 @@
+package io.runflat.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.LogPosition;
+import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
+import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.DeleteRecordsRequest;
+import io.runflat.metadata.PartitionInfo;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RecordDeletionsTest {
+    private final TestCluster cluster = new TestCluster(3);
+    private final PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
+
+    @Test
+    void storesTheHighestOffsetWithoutInvalidatingProposals() {
+        PartitionInfo previous = getPartition();
+
+        assertThat(List.of(50L, 100L, 70L))
+                .map(offset -> deleteRecords(partitionId, 0, offset))
+                .containsOnly(ControllerError.NONE);
+
+        assertThat(getPartition().deletedPrefixes()).containsExactly(new LogPosition(0, 100));
+        assertThat(getPartition().partitionEpoch()).isEqualTo(previous.partitionEpoch());
+    }
+
+    /** The lower offset follows a forced election, and a second one can restore the longer log. */
+    @Test
+    void keepsTheEarlierPrefixUntilALaterOneIncludesIt() {
+        deleteRecords(partitionId, 0, 100);
+        cluster.crashBroker(1);
+        int epoch = getPartition().leaderEpoch();
+
+        deleteRecords(partitionId, epoch, 70);
+        assertThat(getPartition().deletedPrefixes())
+                .containsExactly(new LogPosition(0, 100), new LogPosition(epoch, 70));
+
+        deleteRecords(partitionId, epoch, 100);
+        assertThat(getPartition().deletedPrefixes()).containsExactly(new LogPosition(epoch, 100));
+    }
+
+    @Test
+    void rejectsAReplacedLeaderAnUnknownTopicAndANegativeOffset() {
+        cluster.crashBroker(1);
+        int epoch = getPartition().leaderEpoch();
+
+        assertThat(deleteRecords(partitionId, 0, 100)).isEqualTo(ControllerError.STALE_LEADER_EPOCH);
+        assertThat(deleteRecords(new PartitionId(new TopicId(7, 7), 0), epoch, 100))
+                .isEqualTo(ControllerError.UNKNOWN_TOPIC_ID);
+        assertThat(deleteRecords(partitionId, epoch, -1)).isEqualTo(ControllerError.INVALID_REQUEST);
+        assertThat(getPartition().deletedPrefixes()).isEmpty();
+    }
+
+    private ControllerError deleteRecords(PartitionId id, int leaderEpoch, long offset) {
+        var deletion = new DeleteRecordsRequest.Deletion(id, new LogPosition(leaderEpoch, offset));
+        return cluster.send(new DeleteRecordsRequest(List.of(deletion)))
+                .outcomes()
+                .getFirst()
+                .error();
+    }
+
+    private PartitionInfo getPartition() {
+        return cluster.getPartition(partitionId);
+    }
+}
