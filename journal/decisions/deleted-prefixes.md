@@ -1,0 +1,54 @@
+# A log start never falls
+
+## Problem
+
+Release 0.3.0 reverted a deletion that the winner of a forced election had missed: followers lowered their log start and backfilled. Three tests of known issues showed the
+result. The records vanished again under a successor, they became a lost range if the winner lost its disk, and the highest log of a log search served them again.
+Two further faults share the cause that only logs knew a log start. A new leader showed its start while a replaced one still served lower offsets, and a fetch
+of expired offsets waited for as long as the replicas could not commit the new start.
+
+## Decision
+
+DeleteRecords stores `(leader epoch, offset)` in `PartitionInfo.deletedPrefixes`. Every leader applies the part that its log has in epochs up to that epoch.
+
+| Option | Result |
+|---|---|
+| One offset, which a forced election caps at the winner's log end, as first designed | Rejected. A restored backup can precede that election. Its uncapped offset then deletes acknowledged records at the reused offsets |
+| One pair, which the next deletion replaces | Rejected. After a deletion at a lower offset, a second forced election of the old log reverts the first. Spin: `no-earlier-prefixes`, 272,155 states |
+| A list of the pairs that no other includes | Chosen. No election changes it. It has one element unless a forced election has shortened the log |
+| Raise the partition epoch with each deletion | Rejected by reading: each deletion would invalidate the open ISR proposal and every follower's report |
+| Store retention too | Rejected: one entry per segment and partition |
+
+A forced election and a log search add the highest log start of their candidates, up to the prefix that a marker ID proves common. That replaces the round trip in which
+the winner stored the offset before the election. A follower that returns later reports its start, and the leader adopts it.
+
+The leader adopts nothing in the offsets topic, or without a marker ID. That follower quarantines its log and copies the leader's.
+
+## Leases
+
+| Option | Result |
+|---|---|
+| A new leader always waits 1.1 s before it shows its log start | Every handover would delay ListOffsets |
+| Every replica tracks who left the ISR, and the log start that it received from its leader | Chosen (`StaleReaders`). A handover waits for nothing, and neither does a failover from the leader that sent that start |
+
+A skipped partition epoch and the opening of a replica count as a departure with an unknown log start.
+
+## A log start that cannot commit
+
+The design proposed to free segments only after the commit. That needs a second log start in storage, and still fails on a full disk. Instead, the leader sends its
+log start to the controller once a client waits for it. A prefix in the metadata commits after one lease, because a follower serves no reads until it has applied it.
+Without a controller the fetch still waits, but then nothing new expires.
+
+## Wrong guesses
+
+- I first made a trimmed follower of the offsets topic wait for the leader's backfill. That topic never skips, so its logs have no absent range, and the wait was removed.
+- The order rule for admin requests removed the tolerance of 1 s. With it gone, any batch between the arrival and the shard's task would have failed offset -1.
+  Batches within the arrival's resolution of 50 ms now count as concurrent.
+- The three-broker model took 567 s and 99,825,095 states, so it is a full check.
+
+## Limits
+
+- A forced winner serves expired records until its retention check or a peer's return. A follower whose start is above the divergence resets its log without reporting it.
+- If a second forced election restores records that the first had discarded, a deletion between the two also covers them.
+- A follower of the offsets topic may quarantine the last good copy of a range that is corrupt on the winner. It cannot copy past such a range until that is repaired or lost.
+- The simulator's scenario has no retention, no groups and no wiped disks.
