@@ -30,6 +30,12 @@ The command keeps its prompt, and has the status command's connection options.
 **Cost.** A disk that breaks in a full outage keeps its partitions offline until an operator acts. An ordinary uncommitted suffix of a former leader makes a search ambiguous, although
 its epochs would have decided correctly: the search cannot know that there was only one history.
 
+## Log searches in the simulator
+
+The scenario `METADATA_LOSS` discards a suffix of the committed metadata under the other faults. Its seed 7 failed at once: the lost entries had lowered k from 3 to 2, so after the search the
+metadata claimed three copies of records that had two. I found no election that this misleads, but the claim is false, and a search cannot know the lost values. It now sets the k of
+recovery to 1, until the leader confirms the copies. The scenario has one history, so its logs diverge only by uncommitted suffixes; two histories are left to `search.pml` and `ElectionWaitIT`.
+
 ## Former members during a backfill
 
 A recovery election waited for a replica that had left the ISR as long as fewer than k members were complete, which the operations page denied. I first took the wait to be necessary,

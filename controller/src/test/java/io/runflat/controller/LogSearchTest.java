@@ -62,6 +62,7 @@ class LogSearchTest {
         assertThat(partition.leader()).isEqualTo(4);
         assertThat(partition.replicas()).containsExactly(1, 2, 3, 4);
         assertThat(partition.minInsyncReplicas()).isEqualTo(2);
+        assertThat(partition.recoveryMinInsyncReplicas()).isOne();
         assertThat(partition.forcedElectionEpoch()).isEqualTo(partition.leaderEpoch());
         assertThat(partition.getDirectoryId(1)).isEqualTo(DirectoryId.REVOKED);
 
@@ -501,6 +502,14 @@ class LogSearchTest {
         assertThat(chooseWinner(2))
                 .contains("broker 1 may have other records at offsets 100 to 100")
                 .doesNotContain("broker 3 may");
+    }
+
+    @Test
+    void choiceOfAnEmptyLogWithAHigherEpochNamesTheDiscardedRecords() {
+        reportLog(partitionId, 1, new LogPosition(9, 0));
+        reportLog(partitionId, 2, new LogPosition(0, 300));
+
+        assertThat(chooseWinner(1)).contains("broker 2 may have other records at offsets 0 to 299");
     }
 
     /** The chosen broker crashes before it stores its epoch marker, so the discarded log is still the highest. */

@@ -126,7 +126,8 @@ final class ForcedElection {
         if (loser.isPrefixOf(winner)) {
             return "";
         }
-        if (!loser.markers().isEmpty() && !winner.markers().isEmpty()) {
+        if (!loser.markers().isEmpty()
+                && (!winner.markers().isEmpty() || winner.position().offset() == 0)) {
             long startOffset = Math.max(loser.logStartOffset(), loser.findCommonEndOffset(winner));
             return startOffset < loser.position().offset()
                     ? "; broker %d may have other records at %s, and moves them to its quarantine"

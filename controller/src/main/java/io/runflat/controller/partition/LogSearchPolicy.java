@@ -87,6 +87,8 @@ final class LogSearchPolicy implements ElectionPolicy {
         int highestEpoch =
                 Collections.max(candidates, Candidate.ORDER).position().epoch();
         change.skipEpochsThrough(highestEpoch + PartitionChange.LOST_EPOCH_MARGIN);
+        // Lost entries may have lowered min.insync.replicas.
+        change.resetRecoveryMinInsyncReplicas();
         change.forceCandidate(winner);
         return change;
     }

@@ -251,6 +251,11 @@ public final class PartitionChange {
         deletedPrefixes = getCurrent().withDeletedPrefix(prefix).deletedPrefixes();
     }
 
+    /** Lets no recovery election rely on more than one copy until {@link #confirmMinInsyncReplicas}. */
+    void resetRecoveryMinInsyncReplicas() {
+        recoveryMinInsyncReplicas = 1;
+    }
+
     void markForcedElection() {
         forcedElection = true;
     }
