@@ -99,12 +99,19 @@ final class EmulatedBroker {
                 directories,
                 HEAP_BYTES,
                 /* topicDefaults= */ null);
-        return sendRequest(request).thenAccept(response -> {
-            if (response.error() != ControllerError.NONE) {
+        return sendRegistration(request);
+    }
+
+    private CompletableFuture<Void> sendRegistration(RegisterBrokerRequest request) {
+        return sendRequest(request).thenCompose(response -> switch (response.error()) {
+            case NONE -> {
+                brokerEpoch = response.brokerEpoch();
+                yield CompletableFuture.completedFuture(null);
+            }
+            case TIMED_OUT -> sendRegistration(request);
+            default ->
                 throw new CommandException(
                         "The registration of broker " + brokerId + " failed with " + response.error());
-            }
-            brokerEpoch = response.brokerEpoch();
         });
     }
 

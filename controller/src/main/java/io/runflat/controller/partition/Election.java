@@ -1,5 +1,9 @@
 package io.runflat.controller.partition;
 
+import io.runflat.storage.EpochMarker;
+import io.runflat.storage.OffsetRange;
+import io.runflat.common.DirectoryId;
+import org.jspecify.annotations.Nullable;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.ReportPositionsRequest.Reply;
@@ -23,7 +27,25 @@ final class Election {
     /** A wait is logged after this time, within which brokers that start together reply. */
     static final long WARNING_DELAY_MS = 5_000;
 
-    private record Report(long brokerEpoch, Reply reply) {}
+    /** The parts of a {@link Reply}, without its small objects: after a full restart, every replica can have one. */
+    private record Report(
+            long brokerEpoch,
+            long directoryId,
+            int epoch,
+            long endOffset,
+            long logStartOffset,
+            boolean complete,
+            @Nullable List<OffsetRange> missingRanges,
+            long waitedMs,
+            List<EpochMarker> markers) {
+        DirectoryId getDirectoryId() {
+            return new DirectoryId(directoryId);
+        }
+
+        LogPosition getPosition() {
+            return new LogPosition(epoch, endOffset);
+        }
+    }
 
     final PartitionId partitionId;
     final int leaderEpoch;
@@ -35,6 +57,9 @@ final class Election {
     long waitedMs = -1;
 
     long searchedMs;
+
+    /** The time of {@link RecoveryElections} up to which this election has counted its waits. */
+    long advancedTimeMs;
 
     private final MetadataState state;
     private final PartitionControl partitions;
@@ -54,7 +79,9 @@ final class Election {
     }
 
     void addReply(int brokerId, long brokerEpoch, Reply reply) {
-        reports.put(brokerId, new Report(brokerEpoch, reply));
+        reports.put(brokerId, new Report(brokerEpoch, reply.directoryId().value(), reply.position().epoch(), reply.position().offset(),
+        Objects.requireNonNullElse(reply.logStartOffset(), 0L), !Boolean.TRUE.equals(reply.incomplete()), reply.missingRanges(),
+        Objects.requireNonNullElse(reply.waitedMs(), 0L), Objects.requireNonNullElse(reply.markers(), List.of())));
         if (Boolean.TRUE.equals(reply.discardedFrame())) {
             brokersWithDiscardedFrame.add(brokerId);
         }
@@ -98,22 +125,21 @@ final class Election {
             Report report = reports.get(brokerId);
             BrokerInfo broker = state.findBroker(brokerId);
             if (report != null && broker != null && report.brokerEpoch() == broker.epoch()) {
-                Reply reply = report.reply();
-                ReplicaCondition condition = ReplicaCondition.evaluateReplica(broker, reply.directoryId());
-                boolean intact = isIntact(partition, brokerId, reply);
+                ReplicaCondition condition = ReplicaCondition.evaluateReplica(broker, report.getDirectoryId());
+                boolean intact = isIntact(partition, brokerId, report);
                 if (condition.isBetterThan(ReplicaCondition.SHUTTING_DOWN)) {
                     candidates.add(new Candidate(
                             brokerId,
-                            reply.directoryId(),
-                            reply.position(),
-                            Objects.requireNonNullElse(reply.logStartOffset(), 0L),
-                            !Boolean.TRUE.equals(reply.incomplete()),
+                            report.getDirectoryId(),
+                            report.getPosition(),
+                            report.logStartOffset(),
+                            report.complete(),
                             intact,
                             condition,
-                            reply.missingRanges(),
-                            Objects.requireNonNullElse(reply.waitedMs(), 0L),
-                            Objects.requireNonNullElse(reply.markers(), List.of()),
-                            partition.isSearchingLogs() || (!intact && precedesCompletedSearch(partition, reply))));
+                            report.missingRanges(),
+                            report.waitedMs(),
+                            report.markers(),
+                            partition.isSearchingLogs() || (!intact && precedesCompletedSearch(partition, report))));
                 }
             }
         }
@@ -128,17 +154,17 @@ final class Election {
     }
 
     /** A lost decision may have deleted the log in its recorded directory, or admitted any other directory. */
-    private static boolean isIntact(PartitionInfo partition, int brokerId, Reply reply) {
+    private static boolean isIntact(PartitionInfo partition, int brokerId, Report report) {
         return partition.isSearchingLogs()
-                ? !reply.position().equals(LogPosition.EMPTY)
-                : reply.directoryId().equals(partition.getDirectoryId(brokerId));
+                ? !report.getPosition().equals(LogPosition.EMPTY)
+                : report.getDirectoryId().equals(partition.getDirectoryId(brokerId));
     }
 
     /**
      * The epoch of a search's winner exceeds that of every log by more than {@link PartitionChange#LOST_EPOCH_MARGIN}.
      */
-    private boolean precedesCompletedSearch(PartitionInfo partition, Reply reply) {
+    private boolean precedesCompletedSearch(PartitionInfo partition, Report report) {
         return partitions.hasAcceptedLoss()
-                && partition.forcedElectionEpoch() - reply.position().epoch() > PartitionChange.LOST_EPOCH_MARGIN;
+                && partition.forcedElectionEpoch() - report.getPosition().epoch() > PartitionChange.LOST_EPOCH_MARGIN;
     }
 }

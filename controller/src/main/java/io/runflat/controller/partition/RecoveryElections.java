@@ -1,5 +1,6 @@
 package io.runflat.controller.partition;
 
+import java.util.SequencedMap;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.ControllerError;
@@ -24,12 +25,16 @@ import java.util.TreeSet;
  * {@link Election} to its {@link ElectionPolicy} or to a {@link ForcedElection}.
  */
 public final class RecoveryElections {
+    /** A pass over the elections of a full restart would leave the loop no time for the replies that end them. */
+    private static final int MAX_ELECTIONS_PER_TICK = 1_000;
+
     private final MetadataState state;
     private final PartitionControl partitions;
     private final LogSearchProgress searchProgress;
     private final RecoveryPolicy recoveryPolicy;
     private final LogSearchPolicy searchPolicy;
-    private final Map<PartitionId, Election> elections = new LinkedHashMap<>();
+    private final SequencedMap<PartitionId, Election> elections = new LinkedHashMap<>();
+    private long timeMs;
 
     /** A negative {@code waitMs} is unlimited. */
     public RecoveryElections(long waitMs, MetadataState state, PartitionControl partitions) {
@@ -113,7 +118,15 @@ public final class RecoveryElections {
         if (!elections.isEmpty()) {
             searchProgress.updateVersions();
         }
-        elections.values().removeIf(election -> advanceElection(election, elapsedMs));
+        timeMs += elapsedMs;
+        for (int count = Math.min(elections.size(), MAX_ELECTIONS_PER_TICK); count > 0; count--) {
+            Election election = elections.pollFirstEntry().getValue();
+            long electionElapsedMs = timeMs - election.advancedTimeMs;
+            election.advancedTimeMs = timeMs;
+            if (!advanceElection(election, electionElapsedMs)) {
+                elections.putLast(election.partitionId, election);
+            }
+        }
     }
 
     public ElectLeadersRequest.Result forceElection(ElectLeadersRequest.Target target, boolean dryRun) {
@@ -131,6 +144,7 @@ public final class RecoveryElections {
         Election election = elections.get(partitionId);
         if (election == null || election.leaderEpoch != partition.leaderEpoch()) {
             election = new Election(partitionId, partition.leaderEpoch(), state, partitions);
+            election.advancedTimeMs = timeMs;
             elections.put(partitionId, election);
         }
         return election;
