@@ -11,3 +11,5 @@
 **Cost.** One more sync of the quorum and one more metadata version per admin change. Concurrent changes share it.
 
 **No gate can prevent the rest.** The running nodes have the same bytes as in a run without the decision, in which one controller and at most half of the brokers are lost for good, as with a rack. That cluster must start. `StartupGateTest.waitsForADecisionThatOnlyStoppedNodesHave` is expected to fail: its input equals that of `startingBrokersOpenTheGateWithOneOfThemMissing`. The alternative is that no decision takes effect before most brokers have stored it. Then no leader could be elected while half of the brokers are down.
+
+That argument missed that the third controller can be a witness too; see [witnessed decisions](decisions/witnessed-decisions.md).

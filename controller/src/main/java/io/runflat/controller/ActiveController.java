@@ -265,7 +265,11 @@ final class ActiveController {
             Q request, Function<Q, R> handler, ControllerResponder responder) {
         long recordCount = writer.getRecordCount();
         byte[] body = ControllerServices.getResponseCodec(request).encode(handler.apply(request));
-        responses.sendAfterCommit(responder, body, writer.getRecordCount() > recordCount);
+        if (request instanceof AllocateProducerIdsRequest) {
+            responses.sendAfterWitnessing(responder, body, writer.getRecordCount() > recordCount);
+        } else {
+            responses.sendAfterCommit(responder, body, writer.getRecordCount() > recordCount);
+        }
     }
 
     private <R, Q extends ControllerRequest<R>> void serveAdminRequest(

@@ -50,6 +50,7 @@ public final class Controller {
     private final RequestService requests;
 
     private final BrokerHistories brokerHistories;
+    private final WitnessTracker witnesses;
     private @Nullable ActiveController active;
 
     /** Present together with {@link #active}. */
@@ -82,6 +83,7 @@ public final class Controller {
         this.random = random;
         this.onFatalError = onFatalError;
         this.brokerHistories = new BrokerHistories(loop.getClock());
+        this.witnesses = new WitnessTracker(committed, log, loop.getClock());
         this.status = createStatus(ControllerStatus.Role.STANDBY);
         this.heartbeats = new HeartbeatService(this::respondToHeartbeat, this::handleHeartbeatDisconnect);
         this.requests = new RequestService(loop, feed, this::handleRequest);
@@ -106,7 +108,7 @@ public final class Controller {
 
     /** Returns the committed metadata. Call on the controller's loop. */
     public ClusterImage getImage() {
-        return committed.createImage();
+        return committed.getState().createTransientImage(committed.getVersion());
     }
 
     /** Returns the partitions that cannot commit although the metadata allows it. Call on the controller's loop. */
@@ -147,6 +149,10 @@ public final class Controller {
             updateActiveController();
         }
         HistoryRejection rejection = findHistoryRejection(heartbeat);
+        if (rejection == null && writer != null && heartbeat.history() != null) {
+            witnesses.addBrokerHistory(heartbeat.history());
+            updateWitnessedVersion();
+        }
         if (rejection == null && active != null && heartbeat.broker() != null) {
             return active.handleHeartbeat(heartbeat.broker(), heartbeat.knownVersion())
                     ? grantLease(heartbeat)
@@ -242,6 +248,7 @@ public final class Controller {
 
     private void endLeadership() {
         stopActiveController();
+        witnesses.clearBrokerHistories();
         writer = null;
         outdated = false;
     }
@@ -367,11 +374,22 @@ public final class Controller {
         }
         updateStatus();
         publishSummary();
+        witnesses.addCommit();
+        updateWitnessedVersion();
         requests.scheduleFeedFlush();
         if (active != null) {
             active.handleCommit();
         } else {
             updateActiveController();
+        }
+    }
+
+    private void updateWitnessedVersion() {
+        if (writer != null && witnesses.updateWitnessedVersion(term)) {
+            requests.publishWitnessedVersion();
+            if (active != null) {
+                active.handleCommit();
+            }
         }
     }
 
@@ -422,6 +440,12 @@ public final class Controller {
                 publishSummary();
             }
             updateStatus();
+            updateWitnessedVersion();
+        }
+
+        @Override
+        public void onRedundancyChange() {
+            updateWitnessedVersion();
         }
     }
 }

@@ -20,6 +20,7 @@ final class PendingResponses {
         AWAIT_CONDITION,
         AWAIT_DECISION_COMMIT,
         AWAIT_BROKERS,
+        AWAIT_WITNESSES,
         AWAIT_COMMIT
     }
 
@@ -68,6 +69,11 @@ final class PendingResponses {
 
     void sendAfterCommit(ControllerResponder responder, byte[] body, boolean wroteRecords) {
         addResponse(new Pending(responder, () -> body, wroteRecords, Stage.AWAIT_COMMIT));
+    }
+
+    /** For a response that its receiver uses without an image, which would wait for the witnesses itself. */
+    void sendAfterWitnessing(ControllerResponder responder, byte[] body, boolean wroteRecords) {
+        addResponse(new Pending(responder, () -> body, wroteRecords, Stage.AWAIT_WITNESSES));
     }
 
     /**
@@ -137,9 +143,12 @@ final class PendingResponses {
             pending.version = writer.getWrittenVersion();
         }
         if (pending.stage == Stage.AWAIT_BROKERS && appliedVersion.getAsLong() >= pending.version) {
-            // A broker may have been left out because of a fencing record that has not committed yet.
-            pending.stage = Stage.AWAIT_COMMIT;
+            // A broker may have been left out because of a fencing record that has not taken effect yet.
+            pending.stage = Stage.AWAIT_WITNESSES;
             pending.version = writer.getWrittenVersion();
+        }
+        if (pending.stage == Stage.AWAIT_WITNESSES && writer.getWitnessedVersion() >= pending.version) {
+            pending.stage = Stage.AWAIT_COMMIT;
         }
         boolean ready = pending.stage == Stage.AWAIT_COMMIT && writer.getCommittedVersion() >= pending.version;
         if (ready) {

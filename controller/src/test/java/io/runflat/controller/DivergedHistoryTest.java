@@ -156,7 +156,7 @@ class DivergedHistoryTest {
     void oneHeartbeatWithUnknownMetadataStopsDecisionsOnlyBriefly() {
         RawPeer peer = new RawPeer(cluster.scheduler, cluster.network, new Endpoint("peer", 1));
         peer.connectIfClosed(TestCluster.VOTERS.get(FIRST_CONTROLLER), ControllerServices.HEARTBEATS);
-        Heartbeat.BrokerHistory history = new Heartbeat.BrokerHistory(1, List.of(new VersionStamp(1_000, 1)), 0L);
+        Heartbeat.BrokerHistory history = new Heartbeat.BrokerHistory(1, List.of(new VersionStamp(1_000, 1)), 0L, 0L);
         peer.sendMessage(
                 ControllerServices.HEARTBEATS,
                 Heartbeat.CODEC.encode(new Heartbeat(cluster.getImage().formationId(), 1_000, null, 0, history)));

@@ -30,6 +30,9 @@ final class TestDirectory implements DataDirectory {
     /** The result of each write of the identity. */
     CompletableFuture<Void> identityWrite = CompletableFuture.completedFuture(null);
 
+    /** A recorded metadata version is durable once this has completed. */
+    CompletableFuture<Void> versionWrite = CompletableFuture.completedFuture(null);
+
     Runnable failureListener = () -> {};
 
     TestDirectory(RandomGenerator random) {
@@ -160,7 +163,12 @@ final class TestDirectory implements DataDirectory {
 
     @Override
     public void recordMetadataVersion(long version) {
-        metadataVersion = version;
+        var _ = versionWrite.thenRun(() -> metadataVersion = Math.max(metadataVersion, version));
+    }
+
+    @Override
+    public CompletableFuture<Void> syncMetadataVersion() {
+        return versionWrite;
     }
 
     @Override

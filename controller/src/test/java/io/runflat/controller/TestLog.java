@@ -24,6 +24,7 @@ final class TestLog {
     private long term;
     private int leaderId = MetadataLog.NO_LEADER;
     private boolean commitsStalled;
+    private long redundantIndex = Long.MAX_VALUE;
 
     TestLog(SimulationScheduler scheduler) {
         this.scheduler = scheduler;
@@ -74,6 +75,12 @@ final class TestLog {
     void setCommitsStalled(boolean stalled) {
         commitsStalled = stalled;
         commitEntries();
+    }
+
+    /** While {@code isRedundant} is false, only a bare majority stores the new entries. */
+    void setRedundant(boolean isRedundant) {
+        redundantIndex = isRedundant ? Long.MAX_VALUE : committed.size() - 1;
+        members.values().forEach(member -> member.loop.execute(member.listener::onRedundancyChange));
     }
 
     void appendInCurrentTerm(byte[] bytes) {
@@ -149,6 +156,11 @@ final class TestLog {
         public void addBrokerReport(BrokerReport report) {
             witnesses.put(report.brokerId(), report.position());
             reports.put(report.brokerId(), report);
+        }
+
+        @Override
+        public long getRedundantIndex(long term) {
+            return isolated ? Position.NONE.index() : redundantIndex;
         }
 
         @Override

@@ -91,6 +91,22 @@ final class BrokerDirectories {
         getUsableDirectories().forEach(directory -> directory.recordMetadataVersion(stamp.toStoredValue()));
     }
 
+    /** Writes the recorded stamp at once. {@code onProgress} runs on the control loop after each directory's write. */
+    void syncStamp(Runnable onProgress) {
+        for (DataDirectory directory : getUsableDirectories()) {
+            var _ = directory.syncMetadataVersion().thenRun(() -> loop.execute(onProgress));
+        }
+    }
+
+    /** Returns the lowest of the usable directories, since any of them may be missing at the next start. */
+    long getDurableVersion() {
+        return getUsableDirectories().stream()
+                .mapToLong(directory -> VersionStamp.fromStoredValue(directory.getMetadataVersion())
+                        .version())
+                .min()
+                .orElse(0);
+    }
+
     List<Integer> getKnownBrokerIds() {
         return directories.stream()
                 .flatMap(directory -> directory.getKnownBrokerIds().stream())

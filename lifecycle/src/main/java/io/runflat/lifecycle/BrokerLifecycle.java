@@ -109,7 +109,8 @@ public final class BrokerLifecycle {
                 random,
                 this::handleRegistration,
                 this::failBroker);
-        this.publisher = new ImagePublisher(loop, metadata, directories, clusterClock, this::handleAppliedImage);
+        this.publisher = new ImagePublisher(
+                loop, metadata, directories, clusterClock, this::handleAppliedImage, client::scheduleExtraHeartbeat);
         this.peerMonitor = new PeerMonitor(identity.brokerId(), loop, transport, wallClocks, publisher);
         this.controllerProber = new ControllerProber(client.getLocator(), loop, transport);
         this.shutdown = new GracefulShutdown(identity.brokerId(), loop);
@@ -330,6 +331,12 @@ public final class BrokerLifecycle {
                 phase = Phase.REGISTERING;
                 registrar.sendRegistration();
             }
+            publishMetadata();
+        }
+
+        @Override
+        public void onWitnessedVersion(long version) {
+            metadata.raiseWitnessedVersion(version);
             publishMetadata();
         }
 

@@ -44,6 +44,9 @@ public interface ClusterMember {
 
     default void onMetadataUpdate(ControllerMessage.MetadataUpdate update) {}
 
+    /** Called with the highest version of the subscribed metadata that may take effect. */
+    default void onWitnessedVersion(long version) {}
+
     /** Called every {@link ControllerLink#TICK_MS}. */
     default void onTick() {}
 }

@@ -282,6 +282,7 @@ public final class ControllerClient implements ControllerChannel {
                     sendMessage(new ClientMessage.FragmentAcknowledgement());
                 }
                 case ControllerMessage.MetadataUpdate update -> member.onMetadataUpdate(joinFragments(update));
+                case ControllerMessage.WitnessedVersion witnessed -> member.onWitnessedVersion(witnessed.version());
                 case ControllerMessage.Pong _ -> {}
             }
         }

@@ -68,8 +68,8 @@ final class ControllerVerifier {
                 Stream.concat(storedStamps.stream(), Stream.of(metadata.getStamp()))
                         .toList(),
                 Math.max(
-                        identity.acceptedMetadataVersion(),
-                        metadata.getVersion() >= storedVersion ? storedVersion : 0));
+                        identity.acceptedMetadataVersion(), metadata.getVersion() >= storedVersion ? storedVersion : 0),
+                directories.getDurableVersion());
     }
 
     /** An unsupported cluster version may be outdated, because a controller reuses a snapshot for several versions. */

@@ -10,8 +10,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes images to the listeners, one at a time: entries that arrive while one is being applied go into the next.
- * Belongs to the control loop.
+ * Passes images to the listeners, one at a time: entries that arrive while one is being applied go into the next. An
+ * image waits until it is {@linkplain CommittedMetadata#getWitnessedVersion witnessed}. Belongs to the control loop.
  */
 final class ImagePublisher {
     private final EventLoop loop;
@@ -20,7 +20,9 @@ final class ImagePublisher {
     private final KnownBrokers knownBrokers;
     private final ClusterClock clusterClock;
     private final Runnable onImageApplied;
+    private final Runnable onStampDurable;
     private List<MetadataListener> listeners = List.of();
+    private @Nullable ClusterImage nextImage;
     private boolean applying;
     private volatile long leaseExpiryNanos;
     private ControllerStatus.@Nullable Lease pendingLease;
@@ -31,13 +33,15 @@ final class ImagePublisher {
             CommittedMetadata metadata,
             BrokerDirectories directories,
             ClusterClock clusterClock,
-            Runnable onImageApplied) {
+            Runnable onImageApplied,
+            Runnable onStampDurable) {
         this.loop = loop;
         this.metadata = metadata;
         this.directories = directories;
         this.knownBrokers = new KnownBrokers(directories);
         this.clusterClock = clusterClock;
         this.onImageApplied = onImageApplied;
+        this.onStampDurable = onStampDurable;
         this.leaseExpiryNanos = loop.getClock().getMonotonicNanos();
     }
 
@@ -59,9 +63,12 @@ final class ImagePublisher {
         if (applying || metadata.getVersion() <= appliedImage.version()) {
             return;
         }
+        ClusterImage image = prepareNextImage();
+        if (!isWitnessed(image.version())) {
+            return;
+        }
+        nextImage = null;
         applying = true;
-        ClusterImage image = metadata.createImage();
-        directories.recordStamp(metadata.getStamp());
         knownBrokers.recordImage(image);
         Runnable countDown = new Countdown(listeners.size() + 1, () -> {
             applying = false;
@@ -71,6 +78,27 @@ final class ImagePublisher {
         });
         listeners.forEach(listener -> listener.applyImage(image, () -> loop.execute(countDown)));
         loop.execute(countDown);
+    }
+
+    /** A waiting image is kept, since a steady stream of entries would outrun the witnesses of each newer one. */
+    private ClusterImage prepareNextImage() {
+        if (nextImage == null || isWitnessed(metadata.getVersion())) {
+            long version = metadata.getVersion();
+            nextImage = metadata.createImage();
+            directories.recordStamp(metadata.getStamp());
+            if (!isWitnessed(version)) {
+                directories.syncStamp(() -> {
+                    if (!isWitnessed(version)) {
+                        onStampDurable.run();
+                    }
+                });
+            }
+        }
+        return nextImage;
+    }
+
+    private boolean isWitnessed(long version) {
+        return version <= metadata.getWitnessedVersion();
     }
 
     /** A waiting lease is kept while it is valid, since a steady stream of entries would outrun each newer one. */

@@ -22,5 +22,8 @@ public final class ClusterVersion {
     /** The metadata keeps each deletion of a bootstrap user. */
     public static final int BOOTSTRAP_USERS = 4;
 
+    /** A decision takes effect only once a quorum that restarts with an old disk would notice its loss. */
+    public static final int WITNESSED_DECISIONS = 4;
+
     private ClusterVersion() {}
 }

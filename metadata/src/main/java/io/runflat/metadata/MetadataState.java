@@ -178,6 +178,14 @@ public final class MetadataState {
         return lastImage;
     }
 
+    /** For rare calls: the image that {@link #createImage} retains would keep every replaced partition on the heap. */
+    public ClusterImage createTransientImage(long version) {
+        ClusterImage image = createImage(version);
+        lastImage = ClusterImage.EMPTY;
+        topicsChangedSinceImage.addAll(topics.keySet());
+        return image;
+    }
+
     private void copyChangedTopics(SortedMap<TopicId, TopicInfo> byId, SortedMap<String, TopicInfo> byName) {
         for (TopicId topicId : topicsChangedSinceImage) {
             TopicInfo previous = byId.remove(topicId);

@@ -87,6 +87,9 @@ public interface DataDirectory {
      */
     void recordMetadataVersion(long version);
 
+    /** Causes a WAL frame, after which {@link #getMetadataVersion} has the recorded value. Allowed only after start. */
+    CompletableFuture<Void> syncMetadataVersion();
+
     /** Stores {@code brokerIds} in the background, ahead of paced work. Allowed only after {@link #start}. */
     void recordKnownBrokerIds(List<Integer> brokerIds);
 

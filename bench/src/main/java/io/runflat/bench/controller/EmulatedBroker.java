@@ -8,7 +8,6 @@ import io.runflat.common.Endpoint;
 import io.runflat.control.log.MetadataLog;
 import io.runflat.control.protocol.AllocateProducerIdsRequest;
 import io.runflat.control.protocol.ClientMessage;
-import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ControllerMessage;
 import io.runflat.control.protocol.ControllerRequest;
 import io.runflat.control.protocol.ControllerServices;

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -51,20 +52,26 @@ public final class CommittedMetadata {
      * @param acceptedLossVersion if above the history's, the entry accepts that loss and raises the version above it
      * @param adminConnectionId for brokers of release 0.3.0: the connection of all {@code adminChanges}, or null
      * @param adminChanges null if there are none, and from controllers of release 0.3.0
+     * @param witnessedVersion the leader's when it computed the entry; from cluster version 4
      */
     record Origin(
             int branchId,
             long committedVersion,
             long acceptedLossVersion,
             @Nullable Long adminConnectionId,
-            @Nullable List<AdminChange> adminChanges) {}
+            @Nullable List<AdminChange> adminChanges,
+            @Nullable Long witnessedVersion) {}
 
-    /** @param history present from cluster version 3 */
+    /**
+     * @param history present from cluster version 3
+     * @param witnesses present from cluster version 4
+     */
     private record Snapshot(
             int formatVersion,
             long version,
             List<MetadataRecord> records,
-            @Nullable MetadataHistory history) {}
+            @Nullable MetadataHistory history,
+            @Nullable WitnessState witnesses) {}
 
     private record ProposedEntry(Entry entry, byte[] bytes) {}
 
@@ -74,6 +81,7 @@ public final class CommittedMetadata {
     private long version;
     private long provenCommittedVersion;
     private MetadataHistory history = MetadataHistory.EMPTY;
+    private WitnessState witnesses = new WitnessState(0, List.of());
     private Position position = Position.NONE;
     private Consumer<AdminChange> adminChangeListener = _ -> {};
 
@@ -151,6 +159,7 @@ public final class CommittedMetadata {
         if (entry.term() != entryPosition.term() || entry.version() != version + 1) {
             return false;
         }
+        WitnessState.BrokerSet previousBrokers = getRegisteredBrokers();
         entry.records().forEach(state::applyRecord);
         version = entry.version();
         position = entryPosition;
@@ -159,7 +168,35 @@ public final class CommittedMetadata {
         if (entry.origin() != null) {
             applyOrigin(entry.term(), entry.origin());
         }
+        if (!getRegisteredBrokers().brokerIds().equals(previousBrokers.brokerIds())) {
+            witnesses = witnesses.addFormerBrokers(previousBrokers);
+        }
+        Long witnessedVersion = entry.origin() == null ? null : entry.origin().witnessedVersion();
+        raiseWitnessedVersion(Objects.requireNonNullElse(witnessedVersion, version));
         return true;
+    }
+
+    private WitnessState.BrokerSet getRegisteredBrokers() {
+        return new WitnessState.BrokerSet(
+                version, state.getBrokers().stream().map(BrokerInfo::id).toList());
+    }
+
+    /**
+     * Returns the highest version that may take effect; see {@link WitnessState}. On a broker, it can be ahead of
+     * {@link #getVersion}.
+     */
+    public long getWitnessedVersion() {
+        return witnesses.version();
+    }
+
+    public void raiseWitnessedVersion(long witnessedVersion) {
+        witnesses = witnesses.raiseVersion(witnessedVersion);
+    }
+
+    /** Raises the witnessed version as far as the version on the disks of each broker ID allows. */
+    public void countBrokerWitnesses(IntToLongFunction getDurableVersion) {
+        raiseWitnessedVersion(
+                Math.min(version, witnesses.computeBrokerVersion(getRegisteredBrokers(), getDurableVersion)));
     }
 
     /**
@@ -204,6 +241,8 @@ public final class CommittedMetadata {
         version = snapshot.version();
         provenCommittedVersion = version;
         history = Objects.requireNonNullElse(snapshot.history(), MetadataHistory.EMPTY);
+        witnesses = Objects.requireNonNullElse(snapshot.witnesses(), new WitnessState(version, List.of()))
+                .raiseVersion(witnesses.version());
         position = snapshotPosition;
         adminChangeListener.accept(new AdminChange(AdminChange.UNKNOWN_CONNECTION_ID, 0, null));
     }
@@ -213,7 +252,8 @@ public final class CommittedMetadata {
                 state.getClusterVersion(),
                 version,
                 state.createRecords(),
-                history.branches().isEmpty() ? null : history));
+                history.branches().isEmpty() ? null : history,
+                state.getClusterVersion() >= ClusterVersion.WITNESSED_DECISIONS ? witnesses : null));
     }
 
     public ClusterImage createImage() {

@@ -10,6 +10,7 @@ import java.util.List;
  * @param version the metadata version at {@code position}
  * @param committedVersion the versions up to this one were committed, in {@code commitTerm} or earlier
  * @param brokerIds the registered brokers at {@code position}
+ * @param unfencedBrokerIds read only by release 0.3.0
  */
 public record LogSummary(
         long formationId,

@@ -32,6 +32,9 @@ public interface MetadataLog {
 
         /** Names this member as the leader only after every entry of earlier terms was delivered. */
         void onLeaderChange(long term, int leaderNodeId);
+
+        /** Reports that {@link #getRedundantIndex} may have risen. */
+        default void onRedundancyChange() {}
     }
 
     void start(Listener listener);
@@ -60,6 +63,12 @@ public interface MetadataLog {
      * {@link Long#MAX_VALUE} if it never was.
      */
     long getQuorumAgeNanos(long term);
+
+    /**
+     * On the leader of {@code term}, returns the index up to which the committed entries are on the disks of one member
+     * more than a majority, or of all members. Every majority then has them, even if one disk is an old copy.
+     */
+    long getRedundantIndex(long term);
 
     /** Returns the highest cluster version that every member is known to support. */
     default int getSupportedClusterVersion() {

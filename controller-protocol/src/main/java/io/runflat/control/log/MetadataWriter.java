@@ -2,6 +2,7 @@ package io.runflat.control.log;
 
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import java.util.ArrayList;
@@ -121,7 +122,8 @@ public final class MetadataWriter {
                 committed.getVersion(),
                 acceptedLossVersion,
                 findAdminConnectionId(),
-                adminChanges.isEmpty() ? null : adminChanges);
+                adminChanges.isEmpty() ? null : adminChanges,
+                state.getClusterVersion() >= ClusterVersion.WITNESSED_DECISIONS ? getWitnessedVersion() : null);
         history = history.addEntry(term, new VersionStamp(appendedVersion, branchId));
         byte[] entry = committed.proposeEntry(state.getClusterVersion(), term, appendedVersion, batch, origin);
         batch = new ArrayList<>();
@@ -177,6 +179,11 @@ public final class MetadataWriter {
 
     public long getCommittedVersion() {
         return committed.getVersion();
+    }
+
+    /** See {@link CommittedMetadata#getWitnessedVersion}. */
+    public long getWitnessedVersion() {
+        return committed.getWitnessedVersion();
     }
 
     public long getCommittedIndex() {

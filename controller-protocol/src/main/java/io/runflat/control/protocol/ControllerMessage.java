@@ -41,6 +41,10 @@ public sealed interface ControllerMessage {
     @WireTag(5)
     record ItemFragment(byte[] bytes) implements ControllerMessage {}
 
+    /** A subscriber may apply the metadata up to {@code version}. From protocol version 4. */
+    @WireTag(75)
+    record WitnessedVersion(long version) implements ControllerMessage {}
+
     /** An entry or a snapshot of the metadata log that produces {@code version}. */
     record LogItem(MetadataLog.Position position, long version, boolean snapshot, byte[] bytes) {
         public LogItem replaceBytes(byte[] newBytes) {

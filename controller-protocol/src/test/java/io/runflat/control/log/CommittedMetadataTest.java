@@ -44,7 +44,7 @@ class CommittedMetadataTest {
     void reportsAnAdminChangeWithoutResourcesAndASnapshotAsChangesOfUnknownResources() {
         List<AdminChange> changes = new ArrayList<>();
         metadata.setAdminChangeListener(changes::add);
-        var origin = new CommittedMetadata.Origin(1, 0, 0, 7L, null);
+        var origin = new CommittedMetadata.Origin(1, 0, 0, 7L, null, null);
 
         metadata.applyEntry(POSITION, CommittedMetadata.encodeEntry(3, 1, 1, List.of(), origin));
         metadata.loadSnapshot(POSITION, metadata.createSnapshot());

@@ -76,7 +76,8 @@ class LogSummaryTest {
         for (Term term : terms) {
             for (int count = 0; count < term.entryCount(); count++) {
                 long version = metadata.getVersion();
-                CommittedMetadata.Origin origin = new CommittedMetadata.Origin(term.branchId(), version, 0, null, null);
+                CommittedMetadata.Origin origin =
+                        new CommittedMetadata.Origin(term.branchId(), version, 0, null, null, null);
                 metadata.applyEntry(
                         new Position(term.term(), version),
                         CommittedMetadata.encodeEntry(

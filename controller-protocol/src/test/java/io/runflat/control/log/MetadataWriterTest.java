@@ -140,6 +140,11 @@ class MetadataWriterTest {
         public void addBrokerReport(BrokerReport report) {}
 
         @Override
+        public long getRedundantIndex(long term) {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
         public long getQuorumAgeNanos(long term) {
             return 0;
         }

@@ -1,9 +1,6 @@
 package io.runflat.controller.partition;
 
-import io.runflat.storage.EpochMarker;
-import io.runflat.storage.OffsetRange;
 import io.runflat.common.DirectoryId;
-import org.jspecify.annotations.Nullable;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.ReportPositionsRequest.Reply;
@@ -13,6 +10,8 @@ import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.storage.EpochMarker;
+import io.runflat.storage.OffsetRange;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The replies and the progress of the election of one recovering partition, in one leader epoch. */
 final class Election {
@@ -79,9 +79,18 @@ final class Election {
     }
 
     void addReply(int brokerId, long brokerEpoch, Reply reply) {
-        reports.put(brokerId, new Report(brokerEpoch, reply.directoryId().value(), reply.position().epoch(), reply.position().offset(),
-        Objects.requireNonNullElse(reply.logStartOffset(), 0L), !Boolean.TRUE.equals(reply.incomplete()), reply.missingRanges(),
-        Objects.requireNonNullElse(reply.waitedMs(), 0L), Objects.requireNonNullElse(reply.markers(), List.of())));
+        reports.put(
+                brokerId,
+                new Report(
+                        brokerEpoch,
+                        reply.directoryId().value(),
+                        reply.position().epoch(),
+                        reply.position().offset(),
+                        Objects.requireNonNullElse(reply.logStartOffset(), 0L),
+                        !Boolean.TRUE.equals(reply.incomplete()),
+                        reply.missingRanges(),
+                        Objects.requireNonNullElse(reply.waitedMs(), 0L),
+                        Objects.requireNonNullElse(reply.markers(), List.of())));
         if (Boolean.TRUE.equals(reply.discardedFrame())) {
             brokersWithDiscardedFrame.add(brokerId);
         }

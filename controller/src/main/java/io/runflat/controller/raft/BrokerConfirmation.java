@@ -9,8 +9,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether the brokers' reports confirm that a log is complete. A decision is acknowledged once every unfenced
- * broker has applied it, so a single broker proves little: it may have been fenced by an entry that the log lacks.
+ * Decides whether the brokers' reports confirm that a log is complete. A decision that only a bare majority of the
+ * controllers has takes effect once half of the registered brokers store its version, so more than half must report.
  */
 final class BrokerConfirmation {
     private record Sender(int brokerId, long formationId) {}
@@ -38,13 +38,16 @@ final class BrokerConfirmation {
 
     /**
      * Returns what is missing, or null if the reports confirm the log of {@code member}: no broker is ahead of it, and
-     * half of its registered brokers or all of its unfenced ones have reported.
+     * more than half of its registered brokers have reported.
      */
     @Nullable
     String findMissingConfirmation(MemberStatus member) {
         LogSummary summary = member.summary();
-        if (summary == null || summary.brokerIds().isEmpty()) {
+        if (summary == null || summary.version() == 0) {
             return reports.isEmpty() ? "a report from a broker" : findBrokerAhead(member);
+        }
+        if (summary.brokerIds().isEmpty()) {
+            return "a log in which a broker is registered";
         }
         String brokerAhead = findBrokerAhead(member);
         List<Integer> reportingIds =
@@ -52,11 +55,10 @@ final class BrokerConfirmation {
         List<Integer> missingIds = summary.brokerIds().stream()
                 .filter(brokerId -> !reportingIds.contains(brokerId))
                 .toList();
-        boolean hasEnoughReports = 2 * missingIds.size() <= summary.brokerIds().size()
-                || (!summary.unfencedBrokerIds().isEmpty() && reportingIds.containsAll(summary.unfencedBrokerIds()));
+        boolean hasEnoughReports = 2 * missingIds.size() < summary.brokerIds().size();
         return brokerAhead != null || hasEnoughReports
                 ? brokerAhead
-                : "reports from half of the " + summary.brokerIds().size() + " registered brokers; brokers "
+                : "reports from more than half of the " + summary.brokerIds().size() + " registered brokers; brokers "
                         + missingIds + " have not reported with their data";
     }
 

@@ -53,6 +53,11 @@ final class DeduplicatingListener implements MetadataLog.Listener {
     }
 
     @Override
+    public void onRedundancyChange() {
+        delegate.onRedundancyChange();
+    }
+
+    @Override
     public void onLeaderChange(long newTerm, int leaderNodeId) {
         term = newTerm;
         delegate.onLeaderChange(newTerm, leaderNodeId);

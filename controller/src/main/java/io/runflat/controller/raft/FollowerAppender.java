@@ -51,6 +51,7 @@ final class FollowerAppender extends LogAppenderBase {
     private final SnapshotStore snapshots;
     private final FailureReporter failures;
     private final QuorumConfirmation quorumConfirmation;
+    private final RedundantIndex redundantIndex;
     private final int peerId;
     private final long term;
     private final Semaphore workSignal = new Semaphore(0);
@@ -68,12 +69,14 @@ final class FollowerAppender extends LogAppenderBase {
             PeerClient client,
             SnapshotStore snapshots,
             FailureReporter failures,
-            QuorumConfirmation quorumConfirmation) {
+            QuorumConfirmation quorumConfirmation,
+            RedundantIndex redundantIndex) {
         super(division, leader, follower);
         this.client = client;
         this.snapshots = snapshots;
         this.failures = failures;
         this.quorumConfirmation = quorumConfirmation;
+        this.redundantIndex = redundantIndex;
         peerId = RatisIds.toNodeId(follower.getId());
         term = division.getInfo().getCurrentTerm();
     }
@@ -236,12 +239,14 @@ final class FollowerAppender extends LogAppenderBase {
 
     private void advanceMatchIndex(long matchIndex) {
         if (getFollower().updateMatchIndex(matchIndex)) {
+            redundantIndex.recordMatchIndex(peerId, term, matchIndex);
             getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         }
     }
 
     private void resetProgress(long nextIndex) {
         matching = false;
+        redundantIndex.recordMatchIndex(peerId, term, RaftLog.INVALID_LOG_INDEX);
         // The only setter that can lower the match index.
         getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
         getFollower().setNextIndex(nextIndex);

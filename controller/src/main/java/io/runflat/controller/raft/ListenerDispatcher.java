@@ -67,6 +67,10 @@ final class ListenerDispatcher {
         }
     }
 
+    void publishRedundancy() {
+        submitEvent(listener::onRedundancyChange);
+    }
+
     private int findLeaderId(DivisionInfo info) {
         if (info.isLeaderReady()) {
             return nodeId;

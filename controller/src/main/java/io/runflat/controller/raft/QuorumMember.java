@@ -47,6 +47,7 @@ final class QuorumMember {
     private final VoteFilter voteFilter = new VoteFilter();
     private final MetadataStateMachine stateMachine;
     private final QuorumConfirmation quorumConfirmation;
+    private final RedundantIndex redundantIndex;
     private final TransportServerRpc rpc;
     private final RatisThreads ratisThreads;
 
@@ -81,7 +82,8 @@ final class QuorumMember {
         poller = new PeerStatusPoller(config.getPeerIds(), client, gate, clock);
         stateMachine = new MetadataStateMachine(directory, dispatcher, failures);
         quorumConfirmation = new QuorumConfirmation(clock, config.voters().size());
-        rpc = new TransportServerRpc(client, directory, voteFilter, failures, quorumConfirmation);
+        redundantIndex = new RedundantIndex(config.voters().size(), dispatcher::publishRedundancy);
+        rpc = new TransportServerRpc(client, directory, voteFilter, failures, quorumConfirmation, redundantIndex);
         ratisThreads = new RatisThreads(config.nodeId(), failures);
     }
 
@@ -104,6 +106,10 @@ final class QuorumMember {
 
     QuorumConfirmation getQuorumConfirmation() {
         return quorumConfirmation;
+    }
+
+    long getRedundantIndex(long term) {
+        return redundantIndex.getIndex(term);
     }
 
     PeerServer getPeerServer() {

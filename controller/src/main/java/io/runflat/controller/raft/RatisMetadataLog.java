@@ -96,6 +96,12 @@ public final class RatisMetadataLog implements MetadataLog {
     }
 
     @Override
+    public long getRedundantIndex(long term) {
+        QuorumMember currentMember = member;
+        return currentMember == null ? Position.NONE.index() : currentMember.getRedundantIndex(term);
+    }
+
+    @Override
     public long getQuorumAgeNanos(long term) {
         QuorumMember currentMember = member;
         return currentMember == null

@@ -33,6 +33,7 @@ final class TransportServerRpc implements RaftServerRpc, ServerFactory {
     private final VoteFilter voteFilter;
     private final FailureReporter failures;
     private final QuorumConfirmation quorumConfirmation;
+    private final RedundantIndex redundantIndex;
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
 
     TransportServerRpc(
@@ -40,12 +41,14 @@ final class TransportServerRpc implements RaftServerRpc, ServerFactory {
             MemberDirectory directory,
             VoteFilter voteFilter,
             FailureReporter failures,
-            QuorumConfirmation quorumConfirmation) {
+            QuorumConfirmation quorumConfirmation,
+            RedundantIndex redundantIndex) {
         this.client = client;
         this.directory = directory;
         this.voteFilter = voteFilter;
         this.failures = failures;
         this.quorumConfirmation = quorumConfirmation;
+        this.redundantIndex = redundantIndex;
     }
 
     /** Returns the followers of this member's latest leadership. */
@@ -57,7 +60,14 @@ final class TransportServerRpc implements RaftServerRpc, ServerFactory {
     public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
         followers.put(follower.getId(), follower);
         return new FollowerAppender(
-                division, leader, follower, client, directory.getSnapshots(), failures, quorumConfirmation);
+                division,
+                leader,
+                follower,
+                client,
+                directory.getSnapshots(),
+                failures,
+                quorumConfirmation,
+                redundantIndex);
     }
 
     @Override

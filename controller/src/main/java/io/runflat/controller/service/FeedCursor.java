@@ -29,6 +29,11 @@ final class FeedCursor {
         unacknowledgedCount--;
     }
 
+    /** Returns the last version that was sent whole. */
+    long getVersion() {
+        return subscription.version();
+    }
+
     /** Returns the item of which the subscriber has only some fragments. */
     @Nullable
     LogItem findItemInTransfer() {

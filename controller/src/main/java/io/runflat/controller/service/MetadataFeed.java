@@ -4,6 +4,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.control.log.CommittedMetadata;
 import io.runflat.control.protocol.ClientMessage;
 import io.runflat.control.protocol.ControllerMessage.LogItem;
+import io.runflat.metadata.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -55,6 +56,13 @@ public final class MetadataFeed {
     @SuppressWarnings("ReferenceEquality") // The question is whether this instance occupies additional memory.
     boolean retainsItem(LogItem item) {
         return item == snapshot || item == entriesByVersion.get(item.version());
+    }
+
+    /** Returns 0 below cluster version 4, where subscribers apply each entry at once. */
+    long getWitnessedVersion() {
+        return committed.getState().getClusterVersion() >= ClusterVersion.WITNESSED_DECISIONS
+                ? committed.getWitnessedVersion()
+                : 0;
     }
 
     /** Returns the next items for {@code subscription}: none if it is up to date, ahead, or of another formation. */

@@ -7,6 +7,7 @@ import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ControllerMessage;
 import io.runflat.control.protocol.ControllerMessage.LogItem;
 import io.runflat.control.protocol.ControllerServices;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;
@@ -53,6 +54,15 @@ public final class RequestService {
         }
     }
 
+    /** Notifies the subscribers that wait. The others get the version before their next update. */
+    public void publishWitnessedVersion() {
+        for (Client client : clients.getListeners()) {
+            if (client.subscription != null && client.subscription.getVersion() > client.witnessedVersion) {
+                client.sendWitnessedVersion();
+            }
+        }
+    }
+
     public void close() {
         clients.close();
     }
@@ -88,6 +98,7 @@ public final class RequestService {
     private final class Client implements ConnectionListener {
         private final Connection connection;
         private @Nullable FeedCursor subscription;
+        private long witnessedVersion;
 
         Client(Connection connection) {
             this.connection = connection;
@@ -127,7 +138,18 @@ public final class RequestService {
             connection.close();
         }
 
+        void sendWitnessedVersion() {
+            if (subscription != null
+                    && feed.getWitnessedVersion() > witnessedVersion
+                    && connection.isWritable()
+                    && connection.getProtocolVersion() >= ClusterVersion.WITNESSED_DECISIONS) {
+                witnessedVersion = feed.getWitnessedVersion();
+                sendMessage(new ControllerMessage.WitnessedVersion(witnessedVersion));
+            }
+        }
+
         void sendUpdates() {
+            sendWitnessedVersion();
             while (subscription != null && connection.isWritable()) {
                 ControllerMessage message = subscription.readNextMessage();
                 if (message == null) {

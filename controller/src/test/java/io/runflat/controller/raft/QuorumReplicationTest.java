@@ -36,6 +36,25 @@ class QuorumReplicationTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void entryIsRedundantOnceOneMemberMoreThanAMajorityHasIt(int memberCount) throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, memberCount)) {
+            quorum.startAllMembers();
+            quorum.waitUntilIntact();
+            List<Integer> stoppedIds =
+                    quorum.getOtherIds(quorum.commitEntries(1).getNodeId()).subList(0, memberCount / 2);
+            quorum.killMembers(stoppedIds.toArray(Integer[]::new));
+
+            TestMember leader = quorum.commitEntries(1);
+            long index = leader.getPosition().index();
+            assertThat(leader.getRedundantIndex()).isLessThan(index);
+
+            quorum.startMember(stoppedIds.getFirst());
+            waitUntil("the redundant index", () -> quorum.waitForLeader().getRedundantIndex() >= index);
+        }
+    }
+
     @Test
     void quorumConfirmationOfAnIsolatedLeaderPrecedesItsSuccessor() throws Exception {
         try (TestQuorum quorum = new TestQuorum(directory, 3)) {

@@ -12,7 +12,8 @@ import io.runflat.controller.raft.MemberStatus.StorageState;
 import io.runflat.controller.raft.StartupGate.Bounds;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StartupGateTest {
     private static final MemberStatus EMPTY =
@@ -146,23 +147,42 @@ class StartupGateTest {
         assertThat(gate.describeConfirmation()).contains("brokers [1, 2] have not reported");
     }
 
-    /** Versions 18 to 20 fenced brokers 1 and 2. Only broker 3 and the stopped member still have them. */
+    /** Brokers 1 and 2 may have returned and witnessed later versions without broker 3. */
     @Test
-    @ExpectedToFail(value = "decision-only-on-stopped-nodes", withExceptions = AssertionError.class)
-    void waitsForADecisionThatOnlyStoppedNodesHave() {
-        MemberStatus restored = createStatusWithBrokers(17, List.of(1, 2, 3));
-        addStartingBroker(1, 17);
-        addStartingBroker(2, 16);
-
-        assertThat(pollFor(LONG_WAIT_MS, restored, restored)).isNull();
-    }
-
-    @Test
-    void allUnfencedBrokersAreEnough() {
+    void allUnfencedBrokersAreNotEnough() {
         MemberStatus member = createStatusWithBrokers(17, List.of(3));
         addStartingBroker(3, 17);
 
+        assertThat(pollFor(LONG_WAIT_MS, member, member)).isNull();
+    }
+
+    @Test
+    void halfOfTheBrokersAreNotEnough() {
+        MemberStatus member = createStatusWithBrokers(17, List.of(1, 2, 3, 4), List.of(1, 2, 3, 4));
+        addStartingBroker(1, 17);
+        addStartingBroker(2, 17);
+        assertThat(pollFor(LONG_WAIT_MS, member, member)).isNull();
+
+        addStartingBroker(3, 17);
         assertThat(pollFor(LONG_WAIT_MS, member, member)).isNotNull();
+    }
+
+    @Test
+    void logFromBeforeTheFirstRegistrationNeedsAllControllers() {
+        MemberStatus member = createStatusWithBrokers(1, List.of(), List.of());
+        addBrokerPosition(Position.NONE);
+
+        assertThat(pollFor(LONG_WAIT_MS, member, member)).isNull();
+    }
+
+    /** {@code WitnessTest} shows that version 20 takes effect only once two of the three brokers store it. */
+    @ParameterizedTest
+    @CsvSource({"1, 2", "1, 3", "2, 3"})
+    void waitsForAWitnessedDecisionWhicheverBrokersReport(int firstId, int secondId) {
+        MemberStatus restored = createStatusWithBrokers(17, List.of(1, 2, 3));
+        List.of(firstId, secondId).forEach(brokerId -> addStartingBroker(brokerId, brokerId == 1 ? 17 : 20));
+
+        assertThat(pollFor(LONG_WAIT_MS, restored, restored)).isNull();
     }
 
     @Test
@@ -195,9 +215,14 @@ class StartupGateTest {
 
     /** Brokers 1 to 3 are registered. */
     private static MemberStatus createStatusWithBrokers(long version, List<Integer> unfencedIds) {
+        return createStatusWithBrokers(version, List.of(1, 2, 3), unfencedIds);
+    }
+
+    private static MemberStatus createStatusWithBrokers(
+            long version, List<Integer> brokerIds, List<Integer> unfencedIds) {
         Position position = new Position(2, version);
         LogSummary summary = new LogSummary(
-                FORMATION_ID, position, version, MetadataHistory.EMPTY, version - 1, 2, List.of(1, 2, 3), unfencedIds);
+                FORMATION_ID, position, version, MetadataHistory.EMPTY, version - 1, 2, brokerIds, unfencedIds);
         return new MemberStatus(StorageState.INTACT, 2, position, Position.NONE, summary);
     }
 

@@ -91,6 +91,10 @@ final class TestMember implements MetadataLog.Listener {
         return snapshotEntryCounts;
     }
 
+    long getRedundantIndex() {
+        return log.getRedundantIndex(getLeadership().term());
+    }
+
     boolean isSnapshotLoaded() {
         return snapshotLoaded;
     }

@@ -61,6 +61,11 @@ final class MeteredMetadataLog implements MetadataLog, MetricSource {
                 }
                 listener.onLeaderChange(term, leaderNodeId);
             }
+
+            @Override
+            public void onRedundancyChange() {
+                listener.onRedundancyChange();
+            }
         });
     }
 
@@ -83,6 +88,11 @@ final class MeteredMetadataLog implements MetadataLog, MetricSource {
     @Override
     public void publishSummary(LogSummary summary) {
         delegate.publishSummary(summary);
+    }
+
+    @Override
+    public long getRedundantIndex(long term) {
+        return delegate.getRedundantIndex(term);
     }
 
     @Override

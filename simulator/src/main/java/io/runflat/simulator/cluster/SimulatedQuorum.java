@@ -9,6 +9,7 @@ import io.runflat.testkit.SimulationScheduler;
 import io.runflat.testkit.network.SimulatedNetwork;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.SortedMap;
@@ -42,6 +43,7 @@ public final class SimulatedQuorum {
     private final SimulatedNetwork network;
     private final RandomGenerator random;
     private final int majoritySize;
+    private final int redundantSize;
     private final SortedMap<Integer, Member> members = new TreeMap<>();
     private final List<Event> events = new ArrayList<>();
     private final Queue<byte[]> uncommittedEntries = new ArrayDeque<>();
@@ -63,6 +65,7 @@ public final class SimulatedQuorum {
         this.network = network;
         this.random = scheduler.createRandom();
         this.majoritySize = memberCount / 2 + 1;
+        this.redundantSize = Math.min(memberCount, majoritySize + 1);
         scheduler.scheduleMs(TICK_MS, this::runTick);
     }
 
@@ -192,6 +195,16 @@ public final class SimulatedQuorum {
         public void addBrokerReport(BrokerReport report) {}
 
         @Override
+        public long getRedundantIndex(long term) {
+            return members.values().stream()
+                    .map(member -> member.deliveredCount - 1L)
+                    .sorted(Comparator.reverseOrder())
+                    .skip(redundantSize - 1L)
+                    .findFirst()
+                    .orElse(Position.NONE.index());
+        }
+
+        @Override
         public long getQuorumAgeNanos(long term) {
             return term == confirmedTerm
                     ? TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMs() + 1 - confirmedTimeMs)
@@ -234,6 +247,15 @@ public final class SimulatedQuorum {
                         }
                     }
                 }
+            }
+            if (leader != null) {
+                leader.loop.execute(leader::reportRedundancy);
+            }
+        }
+
+        private void reportRedundancy() {
+            if (listener != null) {
+                listener.onRedundancyChange();
             }
         }
 

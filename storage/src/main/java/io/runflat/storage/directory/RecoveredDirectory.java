@@ -171,6 +171,11 @@ final class RecoveredDirectory implements DataDirectory {
     }
 
     @Override
+    public CompletableFuture<Void> syncMetadataVersion() {
+        return stores.getFirst().syncWal();
+    }
+
+    @Override
     public List<Integer> getKnownBrokerIds() {
         return knownBrokerIds;
     }

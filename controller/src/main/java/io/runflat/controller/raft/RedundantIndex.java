@@ -1,0 +1,42 @@
+package io.runflat.controller.raft;
+
+import io.runflat.control.log.MetadataLog.Position;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Derives {@link RatisMetadataLog#getRedundantIndex} from the followers' match indexes. Thread-safe. */
+final class RedundantIndex {
+    private record Match(long term, long index) {}
+
+    private final int requiredFollowerCount;
+    private final Runnable changeListener;
+    private final Map<Integer, Match> matchesByPeerId = new ConcurrentHashMap<>();
+
+    RedundantIndex(int voterCount, Runnable changeListener) {
+        this.requiredFollowerCount = Math.min(voterCount - 1, voterCount / 2 + 1);
+        this.changeListener = changeListener;
+    }
+
+    /** Ignores an appender of an earlier term that is still running. */
+    void recordMatchIndex(int peerId, long term, long index) {
+        Match match = new Match(term, index);
+        if (!match.equals(matchesByPeerId.get(peerId))) {
+            matchesByPeerId.merge(peerId, match, (known, added) -> added.term() >= known.term() ? added : known);
+            changeListener.run();
+        }
+    }
+
+    long getIndex(long term) {
+        if (requiredFollowerCount == 0) {
+            return Long.MAX_VALUE;
+        }
+        return matchesByPeerId.values().stream()
+                .filter(match -> match.term() == term)
+                .map(Match::index)
+                .sorted(Comparator.reverseOrder())
+                .skip(requiredFollowerCount - 1L)
+                .findFirst()
+                .orElse(Position.NONE.index());
+    }
+}

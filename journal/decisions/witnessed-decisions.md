@@ -1,0 +1,46 @@
+# Witnessed decisions
+
+## Problem
+
+A decision commits on two of three controllers. One of them stops, the other returns on an old disk, and the brokers that applied the decision are down. The quorum continued without it. This was [listed as a protocol limit](../bug-decision-only-on-stopped-nodes.md), because the starting nodes have the same bytes as after the loss of a rack.
+
+The inputs are indeed equal, so no gate can tell them apart. But the first history can be prevented. The earlier entry rejected that, since no leader could then be elected while half of the brokers are down. It missed that the third controller is a witness too, so the brokers are needed only while a controller is down.
+
+## Rule
+
+A version takes effect once one controller more than a majority stores it, or half of the brokers do. A gate without all controllers needs more than half of the brokers. The two sets intersect.
+
+`spec/quorum.pml` was written first. It is safe with 4 brokers and 2 versions (1,083,578 states), and asserts that intact disks still start without one controller and a minority of the brokers. Each of these variants has a counterexample:
+
+| Variant | Failure |
+|---|---|
+| No wait, as in 0.3.0 | The known loss |
+| A received version counts before it is synced | The witnesses forget it in the outage |
+| The current brokers witness, instead of those before the entry | New brokers witness their own registration, and the old log asks none of them |
+| The gate accepts half | Two halves do not intersect |
+| A log without brokers accepts any report | Nobody was required to witness |
+| The gate waits for all controllers | Safe, but the cluster does not start after an outage |
+
+The gate's shortcut "all unfenced brokers" had to go for the same reason as the half: the fenced ones may have returned and been the witnesses.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Only admin responses wait | Not built. A lost election or ISR change also hides acknowledged records |
+| The gate waits for all brokers | Not built. A lost rack would block the start |
+| Brokers witness once that a controller is absent | Not built. If that controller returns and another is lost, intact disks could not start |
+| The controller withholds the entry, and brokers store only its number | Not built. A starting broker may not write before its registration, which is itself an entry, and a snapshot cannot be withheld |
+| Brokers receive the entry and store its version, but apply it later | Chosen. The version is already in each WAL frame |
+
+The tie at exactly half goes to the running cluster: two racks keep their failover, and only a controller's restart during that outage waits.
+
+## Cost
+
+- With a controller down and most brokers down or unable to write, no decision takes effect. Before, the remaining brokers got leaderships.
+- With a controller down or slow, a decision waits for a WAL frame and a heartbeat. Otherwise it waits for the last controller. Neither was timed.
+- A broker writes the WAL frame with a new version at once, instead of at its next idle tick, unless the version is witnessed on arrival.
+
+## Not covered
+
+The model has one history and no terms. A peer that has kept running reports the brokers of its applied entries, so the gate asks the previous set if that peer's last, unapplied entries change the registered brokers.
