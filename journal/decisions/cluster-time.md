@@ -42,6 +42,20 @@ would never reach 7 days in a cluster that restarts weekly. Merges took the maxi
 | `segment.ms` | Wall clock | Only ends a segment, whose retention counts from its last record |
 | Record timestamps | A passed timestamp delayed expiry, for format version 1 | Deleted, since no write time of that format is trusted |
 
+## Why one reproduction passed with default settings
+
+The script that steps the clocks one after another lost everything with a checkpoint every 5 s, and nothing with defaults after a wait of 630 s. The bug was there; the script waited too briefly, in two places.
+Both variants ran once on 0.3.0, with defaults:
+
+| Wait before the steps | Wait after them | Records | Offsets |
+|---|---|---|---|
+| 630 s | 15 s | 2,000 of 2,000 | 12 of 12 (the tester's three runs) |
+| 1,230 s | 15 s | **0** | 12 |
+| 630 s | 620 s | 2,000 | **8** |
+
+By reading: the checkpoint at 600 s flushes the small log and stores the new segment at once, with an unknown write time. The retention check sets that a second later, in memory, and only the checkpoint at 1,200 s stores it.
+A restart in between gave the segment a new write time, by the stepped clock. Offsets are checked only 600 s after a coordinator's election.
+
 ## Other costs
 
 - An idle cluster commits an entry every 3 s, so a controller backup is behind the brokers within 3 s, as it always was under load.
