@@ -68,6 +68,8 @@ Wrong guesses and finds on the way:
 | | Avoid permanent errors, after which librdkafka renumbers | An invalid batch would then block its partition until the delivery timeout, after which it renumbers too. The limit stands |
 | A timed-out send is stored after later ones | Fence the old request | With idempotence, the next epoch does so. Without, nothing in a batch names its producer or its age, and the close of its connection can be delayed with it. The limit stands |
 
+franz-go was read and simulated, but not run: no source of Go modules was available.
+
 ## Still open
 
 A forgotten producer whose last batch is not found is rejected twice before it continues. `ExpiredProducers` is a range, so it cannot tell that producer

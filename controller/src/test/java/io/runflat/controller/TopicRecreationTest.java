@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.Endpoint;
 import io.runflat.common.TopicId;
+import io.runflat.control.protocol.AllocateProducerIdsRequest;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.control.protocol.DeleteTopicsRequest;
@@ -47,6 +48,18 @@ class TopicRecreationTest {
             assertThat(topic.creation())
                     .isEqualTo(new TopicCreation(topic.partitions().getFirst().leaderEpoch(), name.equals("topic")));
         }
+    }
+
+    @Test
+    void recordsTheNextProducerIdOnceOneWasAllocated() {
+        AllocateProducerIdsRequest.Response block = cluster.send(
+                new AllocateProducerIdsRequest(1, cluster.getBroker(1).getEpoch()));
+        cluster.createPartition("other", 3);
+
+        assertThat(cluster.getImage().topicsByName().get("topic").creation().nextProducerId())
+                .isNull();
+        assertThat(cluster.getImage().topicsByName().get("other").creation().nextProducerId())
+                .isEqualTo(block.firstProducerId() + block.count());
     }
 
     @Test

@@ -25,5 +25,8 @@ public final class ClusterVersion {
     /** A decision takes effect only once a quorum that restarts with an old disk would notice its loss. */
     public static final int WITNESSED_DECISIONS = 4;
 
+    /** A topic's creation records the next producer ID. */
+    public static final int PRODUCER_ID_BOUND = 4;
+
     private ClusterVersion() {}
 }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param leaderEpoch the first leader epoch of the topic's original partitions, which is above those of all deleted
  *     topics
  * @param hasPredecessor whether the topic's name was among the recorded names of deleted topics
- * @param nextProducerId the lowest producer ID that was not allocated yet. Null if none was, or below cluster version 4
+ * @param nextProducerId the lowest producer ID that was not allocated yet. Null if none was, or below
+ *     {@link ClusterVersion#PRODUCER_ID_BOUND}
  */
 public record TopicCreation(
         int leaderEpoch, boolean hasPredecessor, @Nullable Long nextProducerId) {

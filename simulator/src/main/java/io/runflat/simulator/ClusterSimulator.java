@@ -69,6 +69,9 @@ public final class ClusterSimulator {
         LOG.info("{}", config);
         this.cluster = new SimulatedCluster(scheduler, config);
         this.history = new HistoryChecker(scheduler::getNowMs);
+        if (config.scenario() == Scenario.PRODUCER_EXPIRY) {
+            history.permitProducerExpiry();
+        }
         this.convergence = new ConvergenceChecker(cluster, history);
         List<String> topicNames = IntStream.range(0, config.topicCount())
                 .mapToObj(index -> "topic" + index)

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClusterSimulatorTest {
     private static final int SEED_COUNT = 100;
     private static final int HANDOVER_SEED_COUNT = 40;
+    private static final int PRODUCER_EXPIRY_SEED_COUNT = 40;
     private static final int PERMANENT_LOSS_SEED_COUNT = 40;
     private static final int FORCED_ELECTION_SEED_COUNT = 40;
 
@@ -58,6 +59,16 @@ class ClusterSimulatorTest {
         List<Result> results = LongStream.rangeClosed(1, FORCED_ELECTION_SEED_COUNT)
                 .parallel()
                 .mapToObj(seed -> ClusterSimulator.runSeed(seed, Scenario.FORCED_ELECTIONS, null))
+                .toList();
+
+        assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
+    }
+
+    @Test
+    void retriesOfForgottenProducersAreStoredOnce() {
+        List<Result> results = LongStream.rangeClosed(1, PRODUCER_EXPIRY_SEED_COUNT)
+                .parallel()
+                .mapToObj(seed -> ClusterSimulator.runSeed(seed, Scenario.PRODUCER_EXPIRY, null))
                 .toList();
 
         assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();

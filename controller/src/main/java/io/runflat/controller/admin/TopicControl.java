@@ -6,6 +6,7 @@ import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import io.runflat.control.log.MetadataWriter;
+import io.runflat.control.protocol.AllocateProducerIdsRequest;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.CreatePartitionsRequest;
 import io.runflat.control.protocol.CreateTopicsRequest;
@@ -18,6 +19,7 @@ import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.controller.validation.RejectionException;
 import io.runflat.controller.validation.TopicValidation;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
@@ -104,12 +106,19 @@ public final class TopicControl {
         TopicId topicId = request.validateOnly() ? new TopicId(0, 0) : TopicId.generate(random);
         if (!request.validateOnly()) {
             LOG.info("Creating topic {} with ID {} and {} partitions", topic.name(), topicId, layout.partitionCount());
-            TopicCreation creation =
-                    new TopicCreation(state.getInitialLeaderEpoch(), state.hasDeletedTopicName(topic.name()));
-            writer.writeRecord(new MetadataRecord.Topic(topicId, topic.name(), config, creation));
+            writer.writeRecord(new MetadataRecord.Topic(topicId, topic.name(), config, describeCreation(topic.name())));
             addPartitions(state.getTopic(topicId), assignments, placer);
         }
         return new CreatedTopic(topicId, layout.partitionCount(), layout.replicationFactor(), config);
+    }
+
+    private TopicCreation describeCreation(String topicName) {
+        boolean recordsProducerId = state.getClusterVersion() >= ClusterVersion.PRODUCER_ID_BOUND
+                && state.getNextProducerId() >= AllocateProducerIdsRequest.MIN_PRODUCER_ID;
+        return new TopicCreation(
+                state.getInitialLeaderEpoch(),
+                state.hasDeletedTopicName(topicName),
+                recordsProducerId ? state.getNextProducerId() : null);
     }
 
     private static Layout resolveLayout(CreateTopicsRequest.Topic topic, TopicDefaults defaults) {

@@ -258,7 +258,7 @@ final class ProduceOperation {
         }
         return switch (software) {
             case JAVA, KAFKA_PYTHON, LIBRDKAFKA -> ForwardingPolicy.ALWAYS;
-            case KAFKAJS, OTHER -> ForwardingPolicy.AFTER_HANDOVER;
+            case KAFKAJS, FRANZ_GO, OTHER -> ForwardingPolicy.AFTER_HANDOVER;
         };
     }
 

@@ -14,6 +14,7 @@ public enum ClientSoftware {
      * Has no software name, and is recognized by its version of ApiVersions, which Java clients before 2.4 send too.
      */
     KAFKAJS,
+    FRANZ_GO,
     OTHER;
 
     private static final AttributeKey<ClientSoftware> KEY = AttributeKey.valueOf(ClientSoftware.class, "software");
@@ -38,12 +39,19 @@ public enum ClientSoftware {
         return Objects.requireNonNullElse(channel.attr(KEY).get(), OTHER);
     }
 
-    /** kafka-python sends ApiVersions only on its first connection, so its default client ID stands in for the name. */
+    /**
+     * kafka-python and older versions of franz-go send ApiVersions only on their first connection, so their default
+     * client IDs stand in for the name.
+     */
     public static ClientSoftware getSoftware(Channel channel, String clientId) {
         ClientSoftware software = getSoftware(channel);
-        return (software == OTHER || software == KAFKAJS) && clientId.startsWith("kafka-python")
-                ? KAFKA_PYTHON
-                : software;
+        if (software != OTHER && software != KAFKAJS) {
+            return software;
+        }
+        if (clientId.startsWith("kafka-python")) {
+            return KAFKA_PYTHON;
+        }
+        return clientId.equals("kgo") ? FRANZ_GO : software;
     }
 
     /**
@@ -66,7 +74,7 @@ public enum ClientSoftware {
 
     /** Returns whether the default is to retry until the delivery timeout, while other partitions continue. */
     public boolean retriesPartitionsIndependently() {
-        return this != OTHER && this != KAFKAJS;
+        return this == JAVA || this == KAFKA_PYTHON || this == LIBRDKAFKA;
     }
 
     /**
@@ -81,6 +89,7 @@ public enum ClientSoftware {
         return switch (softwareName) {
             case "apache-kafka-java" -> JAVA;
             case "kafka-python" -> KAFKA_PYTHON;
+            case "kgo" -> FRANZ_GO;
             default ->
                 softwareName.contains("rdkafka") || softwareName.startsWith("confluent-kafka") ? LIBRDKAFKA : OTHER;
         };

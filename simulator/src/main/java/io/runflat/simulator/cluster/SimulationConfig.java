@@ -94,7 +94,7 @@ public record SimulationConfig(
                 random.nextBoolean(),
                 drawSubstituteConfig(random, hasPermanentLoss),
                 Randomness.drawLogUniform(random, 1, 1 << 20),
-                drawStorageConfig(random, memoryPressure),
+                drawStorageConfig(random, memoryPressure, scenario),
                 drawFaultPhaseMs(random, scenario),
                 Randomness.drawLogUniform(random, 150, 2_000),
                 random.nextBoolean() ? 0 : random.nextDouble(0.7),
@@ -136,7 +136,7 @@ public record SimulationConfig(
     }
 
     /** Under {@code memoryPressure}, uncommitted data alone can fill the budget. */
-    private static StorageConfig drawStorageConfig(RandomGenerator random, boolean memoryPressure) {
+    private static StorageConfig drawStorageConfig(RandomGenerator random, boolean memoryPressure, Scenario scenario) {
         StorageConfig tiny = StorageConfig.createTiny();
         StorageConfig.Timing timing = tiny.timing();
         return tiny.withMemoryBudget(tiny.memory().budgetBytes() << (memoryPressure ? 0 : random.nextInt(3)))
@@ -154,6 +154,8 @@ public record SimulationConfig(
                         Randomness.drawLogUniform(random, 200, 10_000),
                         Randomness.drawLogUniform(random, 500, (int) timing.stallTimeoutMs()),
                         Randomness.drawLogUniform(random, 300, (int) timing.healthyPeriodMs()),
-                        timing.producerExpirationMs()));
+                        scenario == Scenario.PRODUCER_EXPIRY
+                                ? Randomness.drawLogUniform(random, 50, 2_000)
+                                : timing.producerExpirationMs()));
     }
 }
