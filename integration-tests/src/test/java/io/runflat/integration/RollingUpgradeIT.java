@@ -150,8 +150,21 @@ class RollingUpgradeIT {
         TestCluster.assertNoNodeHasCrashed(cluster);
     }
 
-    @Test
-    void formsWithOneControllerOfThePreviousRelease() throws IOException {
+    /** Passes with the launcher of any earlier release. */
+@Test
+void upgradesAfterAllNodesAreKilled() throws IOException {
+runLoad("5s");
+options.setLauncher(current);
+
+restartClusterAndReadBack();
+
+assertClusterVersion(ClusterVersion.LATEST);
+runLoad("5s");
+restartClusterAndReadBack();
+}
+
+@Test
+void formsWithOneControllerOfThePreviousRelease() throws IOException {
         int oldId = cluster.getControllerIds().getLast();
         // The first election is random, and a controller of this release must win it.
         do {
