@@ -1,4 +1,5 @@
 package io.runflat.replication.leader;
+import io.runflat.storage.EpochMarker;
 
 import static io.runflat.replication.protocol.FollowerMessages.BEFORE_MARKER;
 
@@ -76,8 +77,8 @@ public final class Leader implements OutboundStream.Listener {
         // The time distinguishes two copies of one directory.
         log.appendEpochMarker(
                 epoch,
-                replica.getDirectory().getId().value()
-                        + shard.getLoop().getClock().getWallClockMs());
+                EpochMarker.createId(replica.getDirectory().getId().value()
+                        + shard.getLoop().getClock().getWallClockMs()));
         self.receivedOffset = log.getEndOffset();
         self.complete = replica.isComplete();
         applyDeletedPrefixes();
