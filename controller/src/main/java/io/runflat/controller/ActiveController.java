@@ -138,8 +138,10 @@ final class ActiveController {
 
     void start() {
         if (state.getFormationId() == MetadataState.NO_FORMATION_ID) {
-            writer.writeRecord(new MetadataRecord.Formation(random.nextLong(1, Long.MAX_VALUE), config.clusterId()));
-            writer.writeRecord(new MetadataRecord.ClusterVersionChange(writer.getSupportedClusterVersion()));
+            int version = writer.getSupportedClusterVersion();
+            writer.writeRecord(
+                    new MetadataRecord.Formation(random.nextLong(1, Long.MAX_VALUE), config.clusterId(), version));
+            writer.writeRecord(new MetadataRecord.ClusterVersionChange(version));
         }
         lastTickMs = loop.getClock().getMonotonicMs();
         tickTask = loop.schedulePeriodic(TICK_MS, this::handleTick);
@@ -178,6 +180,9 @@ final class ActiveController {
     /** See {@link BrokerControl#handleHeartbeat}. */
     boolean handleHeartbeat(Heartbeat.BrokerStatus status, long knownVersion) {
         boolean isSessionRenewed = brokers.handleHeartbeat(status, knownVersion);
+        if (isSessionRenewed && status.bootstrapUser() != null) {
+            security.addBootstrapUser(status.bootstrapUser());
+        }
         tombstones.releaseAppliedNames();
         responses.sendReadyResponses();
         return isSessionRenewed;

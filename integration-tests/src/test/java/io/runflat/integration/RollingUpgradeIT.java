@@ -151,20 +151,20 @@ class RollingUpgradeIT {
     }
 
     /** Passes with the launcher of any earlier release. */
-@Test
-void upgradesAfterAllNodesAreKilled() throws IOException {
-runLoad("5s");
-options.setLauncher(current);
+    @Test
+    void upgradesAfterAllNodesAreKilled() throws IOException {
+        runLoad("5s");
+        options.setLauncher(current);
 
-restartClusterAndReadBack();
+        restartClusterAndReadBack();
 
-assertClusterVersion(ClusterVersion.LATEST);
-runLoad("5s");
-restartClusterAndReadBack();
-}
+        assertClusterVersion(ClusterVersion.LATEST);
+        runLoad("5s");
+        restartClusterAndReadBack();
+    }
 
-@Test
-void formsWithOneControllerOfThePreviousRelease() throws IOException {
+    @Test
+    void formsWithOneControllerOfThePreviousRelease() throws IOException {
         int oldId = cluster.getControllerIds().getLast();
         // The first election is random, and a controller of this release must win it.
         do {

@@ -54,7 +54,10 @@ public final class MetadataState {
 
     public void applyRecord(MetadataRecord record) {
         switch (record) {
-            case MetadataRecord.Formation newFormation -> formation = newFormation;
+            case MetadataRecord.Formation newFormation -> {
+                formation = newFormation;
+                security.setFormationVersion(formation.clusterVersion());
+            }
             case MetadataRecord.ClusterVersionChange change -> clusterVersion = change.clusterVersion();
             case MetadataRecord.Broker broker -> putBroker(broker);
             case MetadataRecord.ExpectedBrokers expected -> expectedBrokerIds = new TreeSet<>(expected.brokerIds());

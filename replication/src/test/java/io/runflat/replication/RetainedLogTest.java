@@ -1,7 +1,4 @@
 package io.runflat.replication;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static io.runflat.replication.TestRecordFilter.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,7 +26,9 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Brokers after an accepted loss of metadata. */
 class RetainedLogTest {
@@ -298,45 +297,45 @@ class RetainedLogTest {
         assertThat(second.readCommitted()).containsExactly(1L, 10L, 11L, 12L);
     }
 
-/** Release 0.2.0 wrote the lost history, and this release has continued from a backup of its controllers. */
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void replicasAgreeAfterThisReleaseReusedALeaderEpochWithoutAMarkerId(boolean isWinnerOld) {
-cluster.commitValues(1);
-cluster.replicas.forEach(cluster::waitForCatchUp);
-long newId = leader.getLog().findEpochMarkerId(0);
-startLogSearch();
-appendInEpoch1(1, isWinnerOld ? EpochMarker.UNKNOWN_ID : newId, 10);
-appendInEpoch1(3, isWinnerOld ? newId : EpochMarker.UNKNOWN_ID, 30);
+    /** Release 0.2.0 wrote the lost history, and this release has continued from a backup of its controllers. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicasAgreeAfterThisReleaseReusedALeaderEpochWithoutAMarkerId(boolean isWinnerOld) {
+        cluster.commitValues(1);
+        cluster.replicas.forEach(cluster::waitForCatchUp);
+        long newId = leader.getLog().findEpochMarkerId(0);
+        startLogSearch();
+        appendInEpoch1(1, isWinnerOld ? EpochMarker.UNKNOWN_ID : newId, 10);
+        appendInEpoch1(3, isWinnerOld ? newId : EpochMarker.UNKNOWN_ID, 30);
 
-electAndAdmitThird(1);
+        electAndAdmitThird(1);
 
-assertThat(cluster.getBroker(3).readCommitted()).containsExactly(1L, 10L);
-}
+        assertThat(cluster.getBroker(3).readCommitted()).containsExactly(1L, 10L);
+    }
 
-/** A limit: if earlier releases wrote both logs, their markers are the same with one history and with two. */
-@ParameterizedTest
-@CsvSource({"0, 10", "101, 10", "0, 30"})
-void followerKeepsTheRecordsOfAMarkerWhoseIdAnEarlierReleaseMayHaveDropped(long winnerMarkerId, long value) {
-cluster.commitValues(1);
-cluster.replicas.forEach(cluster::waitForCatchUp);
-startLogSearch();
-appendInEpoch1(1, winnerMarkerId, 10);
-appendInEpoch1(3, EpochMarker.UNKNOWN_ID, value);
+    /** A limit: if earlier releases wrote both logs, their markers are the same with one history and with two. */
+    @ParameterizedTest
+    @CsvSource({"0, 10", "101, 10", "0, 30"})
+    void followerKeepsTheRecordsOfAMarkerWhoseIdAnEarlierReleaseMayHaveDropped(long winnerMarkerId, long value) {
+        cluster.commitValues(1);
+        cluster.replicas.forEach(cluster::waitForCatchUp);
+        startLogSearch();
+        appendInEpoch1(1, winnerMarkerId, 10);
+        appendInEpoch1(3, EpochMarker.UNKNOWN_ID, value);
 
-electAndAdmitThird(1);
+        electAndAdmitThird(1);
 
-assertThat(cluster.getBroker(3).readCommitted()).containsExactly(1L, value);
-assertThat(cluster.getBroker(3).getLog().findEpochMarkerId(1)).isEqualTo(EpochMarker.UNKNOWN_ID);
-}
+        assertThat(cluster.getBroker(3).readCommitted()).containsExactly(1L, value);
+        assertThat(cluster.getBroker(3).getLog().findEpochMarkerId(1)).isEqualTo(EpochMarker.UNKNOWN_ID);
+    }
 
-private void appendInEpoch1(int brokerId, long markerId, long value) {
-TestBroker broker = cluster.getBroker(brokerId);
-ByteBuf batch = broker.createBatch(value, -1, -1, -1);
-RecordBatches.setPosition(batch, 0, 1, 1);
-broker.getLog().appendEpochMarker(1, markerId);
-broker.getLog().appendBatch(batch, 0, TestBroker.BATCH_SIZE);
-}
+    private void appendInEpoch1(int brokerId, long markerId, long value) {
+        TestBroker broker = cluster.getBroker(brokerId);
+        ByteBuf batch = broker.createBatch(value, -1, -1, -1);
+        RecordBatches.setPosition(batch, 0, 1, 1);
+        broker.getLog().appendEpochMarker(1, markerId);
+        broker.getLog().appendBatch(batch, 0, TestBroker.BATCH_SIZE);
+    }
 
     @Test
     void followerCopiesTheWinnerAfterAnEpochStartedAtTwoOffsets() {

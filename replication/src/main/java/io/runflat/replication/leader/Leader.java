@@ -1,5 +1,4 @@
 package io.runflat.replication.leader;
-import io.runflat.storage.EpochMarker;
 
 import static io.runflat.replication.protocol.FollowerMessages.BEFORE_MARKER;
 
@@ -20,6 +19,7 @@ import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.state.Ticker;
+import io.runflat.storage.EpochMarker;
 import io.runflat.storage.PartitionLog;
 import java.util.List;
 import java.util.Objects;
