@@ -1,5 +1,17 @@
 package io.runflat.integration;
 
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import io.runflat.local.Waits;
+import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonElement;
@@ -44,7 +56,7 @@ class ElectionWaitIT {
         }
     }
 
-    /** One of the two disks of broker 3 is lost in an outage of all nodes, or fails during the following election. */
+    /** One of the two disks of broker 3 is lost in an outage of all nodes under load, or fails during the following election. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void failedDirectoryIsAwaitedAndItsReplicasAreReplacedAfterTheCommand(boolean failsAfterOpening) throws Exception {
@@ -55,9 +67,36 @@ class ElectionWaitIT {
                 .setProperty(node -> node.id() == 3, "log.dirs", directory.resolve("disk0") + "," + disk));
         clients.createTopic(new NewTopic(
                 TOPIC_NAME, IntStream.range(0, 4).boxed().collect(Collectors.toMap(i -> i, _ -> List.of(1, 2, 3)))));
-        List<String> values = IntStream.range(0, 400).mapToObj(String::valueOf).toList();
-        clients.produceValues(TOPIC_NAME, values, Map.of("batch.size", 0));
-        commands.waitUntilHealthy();
+        List<Future<RecordMetadata>> sends = new CopyOnWriteArrayList<>();
+        try (KafkaProducer<String, String> producer = clients.createProducer(Map.of("delivery.timeout.ms", 280_000));
+                ScheduledExecutorService sender = Executors.newSingleThreadScheduledExecutor()) {
+            Runnable sendRecord = () -> sends.add(producer.send(
+                    new ProducerRecord<>(TOPIC_NAME, sends.size() % 4, null, String.valueOf(sends.size()))));
+            Future<?> load = sender.scheduleAtFixedRate(sendRecord, 0, 2, TimeUnit.MILLISECONDS);
+            assertThat(Waits.waitUntil(JavaClients.TIMEOUT, () -> sends.size() > 400 && sends.get(400).isDone())).isTrue();
+            commands.waitUntilHealthy();
+            restartWithFailedDisk(disk, failsAfterOpening);
+
+            for (JsonObject wait : waitForElections(2, "Restore the failed directories of brokers [3], and")) {
+                runPrintedCommand(listCommands(wait).getFirst());
+            }
+
+            commands.waitForStatus(status -> Stream.of("offline", "belowMinIsr", "underReplicated", "substituted")
+                    .allMatch(state -> status.getAsJsonArray(state + "Partitions").isEmpty()));
+            assertThat(load.cancel(false)).as("the load was still running").isTrue();
+        }
+        Set<String> acknowledged = new HashSet<>();
+        for (int index = 0; index < sends.size(); index++) {
+            RecordMetadata metadata = sends.get(index).get();
+            acknowledged.add(metadata.partition() + "@" + metadata.offset() + "=" + index);
+        }
+        assertThat(clients.readTopic(TOPIC_NAME))
+                .map(record -> record.partition() + "@" + record.offset() + "=" + record.value())
+                .hasSameSizeAs(acknowledged)
+                .allMatch(acknowledged::contains);
+    }
+
+    private void restartWithFailedDisk(Path disk, boolean failsAfterOpening) throws IOException {
         killAllNodes();
         if (failsAfterOpening) {
             cluster.startNodes(List.of(CONTROLLER_ID, 3));
@@ -69,14 +108,6 @@ class ElectionWaitIT {
             Files.createFile(disk);
         }
         cluster.startAllNodes();
-
-        for (JsonObject wait : waitForElections(2, "Restore the failed directories of brokers [3], and")) {
-            runPrintedCommand(listCommands(wait).getFirst());
-        }
-
-        commands.waitForStatus(status -> List.of("offline", "belowMinIsr", "underReplicated", "substituted").stream()
-                .allMatch(state -> status.getAsJsonArray(state + "Partitions").isEmpty()));
-        assertThat(readValues()).containsExactlyInAnyOrderElementsOf(values);
     }
 
     @Test
