@@ -152,7 +152,7 @@ public final class ClusterSimulator {
                         topic.id(), topic.name(), topic.partitions().size())));
         MinInsyncChecker minInsyncChecker = new MinInsyncChecker(cluster, history);
         minInsyncChecker.sampleLeaders();
-        cluster.addImageListener(new MetadataChecker(replicaChecker)::checkImage);
+        cluster.addImageListener(new MetadataChecker(replicaChecker, cluster::getAcceptedLossVersion)::checkImage);
         for (SimulatedBroker broker : cluster.getBrokers()) {
             broker.setReplicaListener(partition -> {
                 replicaChecker.observeReplica(broker, partition);

@@ -18,6 +18,7 @@ class ClusterSimulatorTest {
     private static final int HANDOVER_SEED_COUNT = 40;
     private static final int PRODUCER_EXPIRY_SEED_COUNT = 40;
     private static final int PERMANENT_LOSS_SEED_COUNT = 40;
+    private static final int METADATA_LOSS_SEED_COUNT = 40;
     private static final int FORCED_ELECTION_SEED_COUNT = 40;
 
     @Test
@@ -69,6 +70,16 @@ class ClusterSimulatorTest {
         List<Result> results = LongStream.rangeClosed(1, PRODUCER_EXPIRY_SEED_COUNT)
                 .parallel()
                 .mapToObj(seed -> ClusterSimulator.runSeed(seed, Scenario.PRODUCER_EXPIRY, null))
+                .toList();
+
+        assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
+    }
+
+    @Test
+    void logSearchesKeepAllCommittedRecords() {
+        List<Result> results = LongStream.rangeClosed(1, METADATA_LOSS_SEED_COUNT)
+                .parallel()
+                .mapToObj(seed -> ClusterSimulator.runSeed(seed, Scenario.METADATA_LOSS, null))
                 .toList();
 
         assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();

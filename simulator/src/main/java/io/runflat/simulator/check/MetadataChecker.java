@@ -1,5 +1,6 @@
 package io.runflat.simulator.check;
 
+import java.util.function.LongSupplier;
 import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.common.PartitionId;
@@ -20,11 +21,13 @@ public final class MetadataChecker {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataChecker.class);
 
     private final ReplicaChecker replicaChecker;
+    private final LongSupplier acceptedLossVersion;
     private final Set<TopicId> createdTopicIds = new HashSet<>();
     private final Map<String, Integer> maxLeaderEpochsByName = new HashMap<>();
     private ClusterImage previous = ClusterImage.EMPTY;
 
-    public MetadataChecker(ReplicaChecker replicaChecker) {
+    public MetadataChecker(ReplicaChecker replicaChecker, LongSupplier acceptedLossVersion) {
+        this.acceptedLossVersion = acceptedLossVersion;
         this.replicaChecker = replicaChecker;
     }
 
@@ -35,7 +38,8 @@ public final class MetadataChecker {
             if (!broker.equals(before)) {
                 LOG.debug("Version {}: {}", image.version(), broker);
             }
-            if (before != null) {
+            // An accepted loss restores old registrations, which cannot serve.
+            if (before != null && previous.version() != acceptedLossVersion.getAsLong()) {
                 checkPromise(broker.epoch() >= before.epoch(), "P4: %s regressed to %s", before, broker);
             }
         }

@@ -74,7 +74,8 @@ public final class ReplicaChecker {
     void checkElectionPremises(PartitionId partitionId) {
         ClusterImage image = cluster.getCommittedImage();
         PartitionInfo info = image.findPartition(partitionId);
-        if (info != null && !losesRecords()) {
+        // A log search relies on no recorded replica.
+        if (info != null && !losesRecords() && !info.isSearchingLogs()) {
             checkInSyncReplicas(image, partitionId, info);
             checkIntactReplicas(image, partitionId, info);
             copyChecker.checkCopies(

@@ -22,6 +22,8 @@ public enum Scenario {
     SLOW_NETWORK(1),
     /** Like {@link #MIXED} without lost data, and then one broker or disk never returns. Runs only on request. */
     PERMANENT_LOSS(0),
+    /** Like {@link #MIXED} without lost data, and with one accepted loss of metadata. Runs only on request. */
+    METADATA_LOSS(0),
     /** Like {@link #MIXED}, and brokers forget producers that are idle for 50 ms to 2 s. Runs only on request. */
     PRODUCER_EXPIRY(0),
     /**

@@ -1,5 +1,7 @@
 package io.runflat.simulator.cluster;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.control.log.CommittedMetadata;
@@ -27,6 +29,7 @@ import java.util.stream.Stream;
 public final class SimulatedCluster {
     static final String CLUSTER_ID = "simulation";
 
+    private static final Logger LOG = LoggerFactory.getLogger(SimulatedCluster.class);
     private static final int CONTROLLER_COUNT = 3;
     private static final int FIRST_CONTROLLER_ID = 101;
     private static final long RESTART_CHECK_INTERVAL_MS = 10;
@@ -41,10 +44,12 @@ public final class SimulatedCluster {
     private final List<SimulatedBroker> brokers;
     private final List<SimulatedController> controllers;
     private final List<SimulatedMachine> machines;
-    private final CommittedMetadata committedMetadata = new CommittedMetadata();
+    private CommittedMetadata committedMetadata = new CommittedMetadata();
     private ClusterImage committedImage = ClusterImage.EMPTY;
     private final List<Consumer<ClusterImage>> imageListeners = new ArrayList<>();
     private long lastConnectionId;
+    private long topicChangeIndex;
+    private long acceptedLossVersion;
 
     public SimulatedCluster(SimulationScheduler scheduler, SimulationConfig config) {
         this.scheduler = scheduler;
@@ -96,6 +101,21 @@ public final class SimulatedCluster {
     /** {@code listener} receives each image at the instant at which it commits. */
     public void addImageListener(Consumer<ClusterImage> listener) {
         imageListeners.add(listener);
+    }
+
+    /**
+     * Discards committed metadata, but no creation or deletion of a topic. No node may run. The next image is that of
+     * the acceptance.
+     */
+    public void loseMetadata() {
+        acceptedLossVersion = committedMetadata.getVersion();
+        committedMetadata = new CommittedMetadata();
+        quorum.discardSuffix(topicChangeIndex, committedMetadata::applyEntry);
+        LOG.info("Metadata versions after {} are lost, up to {}", committedMetadata.getVersion(), acceptedLossVersion);
+    }
+
+    public long getAcceptedLossVersion() {
+        return acceptedLossVersion;
     }
 
     public ClusterImage getCommittedImage() {
@@ -152,7 +172,11 @@ public final class SimulatedCluster {
 
     private void applyEntry(MetadataLog.Position position, byte[] entry) {
         committedMetadata.applyEntry(position, entry);
+        ClusterImage previous = committedImage;
         committedImage = committedMetadata.createImage();
+        if (!committedImage.topics().keySet().equals(previous.topics().keySet())) {
+            topicChangeIndex = position.index();
+        }
         imageListeners.forEach(listener -> listener.accept(committedImage));
     }
 }

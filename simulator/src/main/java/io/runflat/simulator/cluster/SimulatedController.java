@@ -29,8 +29,8 @@ public final class SimulatedController extends SimulatedMachine {
                 cluster.getConfig().witnessIntervalMs(),
                 cluster.getConfig().substitutes(),
                 ControllerConfig.DEFAULT_HEAP_BYTES,
-                /* acceptedLossVersion= */ 0,
-                /* acceptedLossBrokerIds= */ List.of());
+                cluster.getAcceptedLossVersion(),
+ cluster.getBrokers().stream().map(SimulatedBroker::getNodeId).toList());
         EventLoop loop = createLoop("main");
         new ControllerNode(
                         config,

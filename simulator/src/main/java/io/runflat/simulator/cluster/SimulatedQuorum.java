@@ -82,6 +82,20 @@ public final class SimulatedQuorum {
         commitStallEndMs = scheduler.getNowMs() + durationMs;
     }
 
+    /** Discards the events after a random one from {@code minIndex} on, and replays the others. No member may run. */
+    void discardSuffix(long minIndex, BiConsumer<Position, byte[]> replayListener) {
+        events.subList(random.nextInt((int) minIndex, events.size()) + 1, events.size()).clear();
+        uncommittedEntries.clear();
+        snapshot = null;
+        leader = null;
+        for (Event event : events) {
+            switch (event) {
+                case Election election -> currentTerm = election.term();
+                case Commit commit -> replayListener.accept(commit.position(), commit.entry());
+            }
+        }
+    }
+
     MetadataLog createMember(SimulatedMachine machine, EventLoop loop) {
         return new Member(machine.getNodeId(), machine.getEndpoint(), machine.getProcess(), loop);
     }

@@ -51,7 +51,7 @@ public record SimulationConfig(
     private static final List<FaultType> RETENTION_FAULT_TYPES =
             List.of(FaultType.GRACEFUL_RESTART, FaultType.CONTROLLER_ISOLATION, FaultType.PREFERRED_ELECTION);
 
-    /** They leave unfinished moves and substitutes for a permanent loss to interrupt. */
+    /** They leave unfinished moves and substitutes for a permanent loss to interrupt, or for a loss of metadata. */
     private static final List<FaultType> REPLICA_CHANGE_FAULT_TYPES =
             List.of(FaultType.BROKER_CRASH, FaultType.REASSIGNMENT, FaultType.MIN_ISR_CHANGE);
 
@@ -68,6 +68,7 @@ public record SimulationConfig(
         int partitionsPerTopic = memoryPressure ? random.nextInt(8, 16) : random.nextInt(1, 4);
         // A replacement needs a spare broker that the rack rule allows.
         boolean hasPermanentLoss = scenario == Scenario.PERMANENT_LOSS;
+        boolean hasMetadataLoss = scenario == Scenario.METADATA_LOSS;
         return new SimulationConfig(
                 scenario,
                 random.nextInt(hasPermanentLoss ? 4 : 3, 6),
@@ -102,8 +103,8 @@ public record SimulationConfig(
                         .filter(type -> random.nextDouble() < faultProbability
                                 || (scenario == Scenario.TIME_RETENTION && TIME_RETENTION_FAULT_TYPES.contains(type))
                                 || (scenario == Scenario.RETENTION_CHANGES && RETENTION_FAULT_TYPES.contains(type))
-                                || (hasPermanentLoss && REPLICA_CHANGE_FAULT_TYPES.contains(type)))
-                        .filter(type -> !(hasPermanentLoss || scenario == Scenario.FORCED_ELECTIONS)
+                                || ((hasPermanentLoss || hasMetadataLoss) && REPLICA_CHANGE_FAULT_TYPES.contains(type)))
+                        .filter(type -> !(hasPermanentLoss || hasMetadataLoss || scenario == Scenario.FORCED_ELECTIONS)
                                 || !DATA_LOSS_FAULT_TYPES.contains(type))
                         .toList());
     }

@@ -60,6 +60,9 @@ public final class SimulatedFaultInjector {
         }
         active = !cluster.getConfig().faultTypes().isEmpty();
         cluster.addImageListener(this::followMetadataChange);
+        if (cluster.getConfig().scenario() == Scenario.METADATA_LOSS) {
+            new MetadataLoss(cluster, processFaults).scheduleLoss(timer);
+        }
         if (random.nextBoolean()) {
             storageFaults.varyDiskSpeeds();
         }
