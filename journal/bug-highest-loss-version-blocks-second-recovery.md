@@ -8,3 +8,5 @@
 per version. A maximum relative to the surviving version fails for a backup from before the first acceptance.
 
 **Tests.** `NodeConfigTest.acceptsTheVersionThatFollowsTheHighestAcceptedLoss` is expected to fail.
+
+**Later.** [Fixed in 0.4.0](decisions/accepted-versions.md).

@@ -12,3 +12,5 @@ The reproduction passed, but the rule [lost acknowledged records](bug-election-r
 Treating k copies as a commit was rejected: within one history, uncommitted copies could then outrank an acknowledged record whose other disk is lost.
 
 **Test.** `LogSearchTest.onlyAcknowledgedBatchWinsOverAnUnacknowledgedRecordOfAHigherEpoch` is expected to fail.
+
+**Later.** [Fixed in 0.4.0](decisions/ambiguous-elections.md).

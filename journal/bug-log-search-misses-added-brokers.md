@@ -11,3 +11,5 @@
 **Cost.** One write of the identity file when a broker is added or unregistered. A search needs a forced election if an added broker is gone, or if a stopped broker has missed the unregistration of another.
 
 **Limit.** The IDs are written in the background, since no disk may delay metadata. A search does not wait for a broker whose ID is on no disk that answers. That includes disks of a broker that followed the restored controllers before the acceptance, which is possible only if it had written nothing since the backup. `LogSearchTest.electsTheLogOfALateBrokerThatNoDiskKnows` is expected to fail.
+
+**Later.** [Fixed in 0.4.0](decisions/ambiguous-elections.md).

@@ -11,3 +11,5 @@ broker 2 reported its directory as failed after an I/O error. The recovery elect
 durability conditions of `docs/guarantees.md` now name the failed directory, as `docs/controller.md` did.
 
 **Test.** `RecoveryElectionTest.electsTheOnlyCopyAfterItsDirectoryRecovers` is expected to fail. The simulator is unchanged. Excluding the combination would also remove the many runs in which it is harmless.
+
+**Later.** [Fixed in 0.4.0](decisions/ambiguous-elections.md).

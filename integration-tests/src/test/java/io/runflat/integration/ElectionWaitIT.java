@@ -1,33 +1,33 @@
 package io.runflat.integration;
 
-import org.apache.kafka.clients.producer.RecordMetadata;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Future;
-import io.runflat.local.Waits;
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import io.runflat.local.LocalFiles;
+import io.runflat.local.Waits;
 import io.runflat.local.cluster.ClusterOptions;
 import io.runflat.local.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -56,7 +56,10 @@ class ElectionWaitIT {
         }
     }
 
-    /** One of the two disks of broker 3 is lost in an outage of all nodes under load, or fails during the following election. */
+    /**
+     * One of the two disks of broker 3 is lost in an outage of all nodes under load, or fails during the following
+     * election.
+     */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void failedDirectoryIsAwaitedAndItsReplicasAreReplacedAfterTheCommand(boolean failsAfterOpening) throws Exception {
@@ -73,7 +76,10 @@ class ElectionWaitIT {
             Runnable sendRecord = () -> sends.add(producer.send(
                     new ProducerRecord<>(TOPIC_NAME, sends.size() % 4, null, String.valueOf(sends.size()))));
             Future<?> load = sender.scheduleAtFixedRate(sendRecord, 0, 2, TimeUnit.MILLISECONDS);
-            assertThat(Waits.waitUntil(JavaClients.TIMEOUT, () -> sends.size() > 400 && sends.get(400).isDone())).isTrue();
+            assertThat(Waits.waitUntil(
+                            JavaClients.TIMEOUT,
+                            () -> sends.size() > 400 && sends.get(400).isDone()))
+                    .isTrue();
             commands.waitUntilHealthy();
             restartWithFailedDisk(disk, failsAfterOpening);
 
@@ -82,7 +88,8 @@ class ElectionWaitIT {
             }
 
             commands.waitForStatus(status -> Stream.of("offline", "belowMinIsr", "underReplicated", "substituted")
-                    .allMatch(state -> status.getAsJsonArray(state + "Partitions").isEmpty()));
+                    .allMatch(
+                            state -> status.getAsJsonArray(state + "Partitions").isEmpty()));
             assertThat(load.cancel(false)).as("the load was still running").isTrue();
         }
         Set<String> acknowledged = new HashSet<>();

@@ -1,7 +1,5 @@
 package io.runflat.simulator.cluster;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.control.log.CommittedMetadata;
@@ -24,6 +22,8 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** All machines of one run, their network, and the committed metadata as no single node knows it. */
 public final class SimulatedCluster {

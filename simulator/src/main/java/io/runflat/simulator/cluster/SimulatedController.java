@@ -5,7 +5,6 @@ import io.runflat.controller.ControllerConfig;
 import io.runflat.server.node.ControllerNode;
 import io.runflat.testkit.SimulatedProcess;
 import io.runflat.transport.Transport;
-import java.util.List;
 
 /** A machine that runs the production {@link ControllerNode} on the {@link SimulatedQuorum}. */
 public final class SimulatedController extends SimulatedMachine {
@@ -30,7 +29,7 @@ public final class SimulatedController extends SimulatedMachine {
                 cluster.getConfig().substitutes(),
                 ControllerConfig.DEFAULT_HEAP_BYTES,
                 cluster.getAcceptedLossVersion(),
- cluster.getBrokers().stream().map(SimulatedBroker::getNodeId).toList());
+                cluster.getBrokers().stream().map(SimulatedBroker::getNodeId).toList());
         EventLoop loop = createLoop("main");
         new ControllerNode(
                         config,

@@ -84,7 +84,8 @@ public final class SimulatedQuorum {
 
     /** Discards the events after a random one from {@code minIndex} on, and replays the others. No member may run. */
     void discardSuffix(long minIndex, BiConsumer<Position, byte[]> replayListener) {
-        events.subList(random.nextInt((int) minIndex, events.size()) + 1, events.size()).clear();
+        events.subList(random.nextInt((int) minIndex, events.size()) + 1, events.size())
+                .clear();
         uncommittedEntries.clear();
         snapshot = null;
         leader = null;
