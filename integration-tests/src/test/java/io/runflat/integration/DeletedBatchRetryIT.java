@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -31,7 +32,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(300)
 class DeletedBatchRetryIT {
     private static final String TOPIC = "events";
-    private static final List<String> VALUES = JavaClients.createValues(8);
+
+    /** Large enough that no two share a batch. */
+    private static final List<String> VALUES =
+            IntStream.range(0, 8).mapToObj(index -> index + "x".repeat(2_000)).toList();
 
     /** The broker looks for expired producers every second. */
     private static final long IDLE_MS = 3_000;
