@@ -28,5 +28,8 @@ public final class ClusterVersion {
     /** A topic's creation records the next producer ID. */
     public static final int PRODUCER_ID_BOUND = 4;
 
+    /** DeleteRecords stores its offset in {@link PartitionInfo#deletedPrefixes}. */
+    public static final int DELETED_PREFIXES = 4;
+
     private ClusterVersion() {}
 }

@@ -113,7 +113,7 @@ final class Election {
     void adoptLogStart(PartitionChange change, List<Candidate> candidates, Candidate winner) {
         long startOffset = LogStartAdoption.findHighestStartOffset(candidates, winner);
         if (startOffset > winner.logStartOffset()
-                && state.getClusterVersion() >= ClusterVersion.LATEST
+                && state.getClusterVersion() >= ClusterVersion.DELETED_PREFIXES
                 && !state.getTopic(partitionId.topicId()).getName().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
             change.addDeletedPrefix(new LogPosition(winner.position().epoch(), startOffset));
         }

@@ -35,7 +35,7 @@ public final class RecordDeletions {
 
     private void validatePrefix(PartitionInfo partition, LogPosition prefix) {
         int clusterVersion = writer.getState().getClusterVersion();
-        if (clusterVersion < ClusterVersion.LATEST || prefix.offset() < 0) {
+        if (clusterVersion < ClusterVersion.DELETED_PREFIXES || prefix.offset() < 0) {
             throw new RejectionException(
                     ControllerError.INVALID_REQUEST,
                     "Cannot store the deleted prefix " + prefix + " in cluster version " + clusterVersion);

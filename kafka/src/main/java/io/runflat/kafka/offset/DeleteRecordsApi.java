@@ -120,7 +120,7 @@ public final class DeleteRecordsApi implements ApiFamily {
 
         private void storeOffsets() {
             deletions.removeIf(RecordDeletion::hasFailed);
-            if (shards.getImage().clusterVersion() >= ClusterVersion.LATEST) {
+            if (shards.getImage().clusterVersion() >= ClusterVersion.DELETED_PREFIXES) {
                 deletions.forEach(deletion -> batch.addElement(deletion.getResolvedDeletion(), deletion::setOutcome));
             }
             batch.sendRequest(DeleteRecordsRequest::new, Outcome.Response::outcomes, this::commitOffsets);

@@ -226,7 +226,7 @@ public final class Leader implements OutboundStream.Listener {
     /** See {@link io.runflat.replication.Partition#recordLogStartWait}. */
     public void onLogStartWait() {
         if (logStart.isWaitingForReplicas()
-                && shard.getImage().clusterVersion() >= ClusterVersion.LATEST
+                && shard.getImage().clusterVersion() >= ClusterVersion.DELETED_PREFIXES
                 && !replica.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
             batcher.submitDeletion(replica.getId(), new LogPosition(epoch, log.getStartOffset()));
         }
