@@ -44,6 +44,17 @@ For delay in the network, the wait for a close stays, and `ClientProbe` adds the
   differ before an acknowledgment and after a fencing. The test now reads through one broker.
 - Followers were to record each replayed offset. One time for all foreign entries is enough, because clients reconnect after a move.
 
+## Checks on real processes
+
+| Check | 0.3.0 | Now |
+|---|---|---|
+| `LinearizabilityIT`, seed 1 | Timed-out librdkafka writes overwrite acknowledged ones | No violation |
+| A Java client exits, and nftables drops its FIN and delays its request | `retention.ms=1000` is applied | Dropped |
+| Probes of kafka-python, KafkaJS, and librdkafka over TLS | | 12 of 12 requests succeed |
+| A request waits 1.25 s in a paused broker, in all four combinations of old and new broker and controller | | Rejected; 36 sequential changes succeed |
+
+The cost is that more concurrent changes fail. With two unsynchronized writers of one setting, 36 of 388 writes got `NOT_CONTROLLER`, and 5 of 353 on 0.3.0.
+
 ## Two wrong ages
 
 - `SocketBacklog` ended a backlog after 16 MiB, although the kernel's receive buffer grows to 32 MiB. The limit is now `SO_RCVBUF` plus 16 MiB for the client.

@@ -115,6 +115,24 @@ class DelayedAdminRequestTest {
         assertThat(getRetentionMs()).isEqualTo(2_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dropsRequestWithoutAConflictAfterAFencingOrAClose(boolean isFenced) {
+        long initialRetentionMs = getRetentionMs();
+        RequestOrigin origin = startIdlePeriod().get();
+        if (isFenced) {
+            broker.process.pause();
+            cluster.waitUntil(() -> cluster.isFenced(1), 10_000);
+            broker.process.resume();
+            cluster.scheduler.runForMs(2_000);
+        } else {
+            clientConnected.set(false);
+        }
+
+        assertRejected(forwardRequest(createAlteration(1_000), origin));
+        assertThat(getRetentionMs()).isEqualTo(initialRetentionMs);
+    }
+
     /** With 2,000 ms, the later request confirms the current value and writes no record. */
     @ParameterizedTest
     @ValueSource(longs = {2_000, 3_000})
