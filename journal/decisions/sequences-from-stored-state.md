@@ -68,7 +68,16 @@ Wrong guesses and finds on the way:
 | | Avoid permanent errors, after which librdkafka renumbers | An invalid batch would then block its partition until the delivery timeout, after which it renumbers too. The limit stands |
 | A timed-out send is stored after later ones | Fence the old request | With idempotence, the next epoch does so. Without, nothing in a batch names its producer or its age, and the close of its connection can be delayed with it. The limit stands |
 
-franz-go was read and simulated, but not run: no source of Go modules was available.
+No real client has shown the reused sequence. franz-go was read and simulated, but not run: no source of Go modules was available. kafka-python was the
+wrong guess for a substitute: after a delivery timeout it stored an equal record at a new offset on 0.3.0 too, and with `retries=1` its next send timed out there.
+
+## Real clients
+
+| Test | Without the rules | With them |
+|---|---|---|
+| `LibrdkafkaSequenceGapIT.firstBatchOfNewProducerSurvivesBeingOvertakenThreeTimes` | Both records are reported as delivered, and only the second is stored | Both are stored in order |
+| `DeletedBatchRetryIT`, with a restart | The Java producer's send does not complete within 30 s | It succeeds without an offset |
+| `DeletedBatchRetryIT`, with an expiration | The retry gets a new offset | The same success, and no second copy |
 
 ## Still open
 
