@@ -168,7 +168,7 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
         }
         origin.rejections().recordAcceptance(getId(), identity);
         if (forwardsBatches) {
-            origin.client().markForwarded();
+            origin.client().markForwarded(origin.clientTimeoutMs());
         }
         if (getTopic().config().logAppendTime()) {
             RecordBatches.setLogAppendTime(source, index, LOG_APPEND_TIME_MS);

@@ -14,8 +14,12 @@ public final class ClientActivity {
 
     private volatile long suspensionStartMs = NOT_SUSPENDED;
     private volatile long lastReadDelayEndMs = Long.MIN_VALUE;
+
+    /** The start of the first of the last read delays that followed each other within {@link #MAX_READ_DELAY_MS}. */
+    private volatile long backlogStartMs;
+
     private volatile long openTimeMs;
-    private volatile boolean forwarded;
+    private volatile int forwardedTimeoutMs;
     private volatile boolean outputClosed;
     private volatile boolean closed;
 
@@ -26,7 +30,7 @@ public final class ClientActivity {
         }
         long nowMs = clock.getMonotonicMs();
         if (isReading && nowMs - suspensionStartMs > MAX_READ_DELAY_MS) {
-
+            backlogStartMs = getBacklogStartMs(suspensionStartMs);
             lastReadDelayEndMs = nowMs;
         }
         suspensionStartMs = isReading ? NOT_SUSPENDED : nowMs;
@@ -42,14 +46,18 @@ public final class ClientActivity {
 
     /**
      * Records that a batch is forwarded, so no error tells the client of the new leader. The connection must make it
-     * refresh its metadata.
+     * refresh its metadata. {@code clientTimeoutMs} is that of the batch's request, and is positive.
      */
-    public void markForwarded() {
-        forwarded = true;
+    public void markForwarded(int clientTimeoutMs) {
+        forwardedTimeoutMs = clientTimeoutMs;
     }
 
     public boolean hasForwardedBatch() {
-        return forwarded;
+        return forwardedTimeoutMs > 0;
+    }
+
+    public int getForwardedTimeoutMs() {
+        return forwardedTimeoutMs;
     }
 
     /** The broker has closed its end. The client reacts by closing its own and retrying all pending batches. */
@@ -69,8 +77,19 @@ public final class ClientActivity {
         return closed;
     }
 
-    /** Returns whether the client may have closed the connection unnoticed since the monotonic {@code timeMs}. */
-    public boolean hasReadDelaySince(long timeMs, long nowMs) {
-        return suspensionStartMs < nowMs - MAX_READ_DELAY_MS || lastReadDelayEndMs >= timeMs;
+    /**
+     * Returns how old a request can be now that was read at {@code readTimeMs}, if reading was suspended for over
+     * {@link #MAX_READ_DELAY_MS} shortly before or since. Otherwise returns 0. Times are monotonic.
+     */
+    public long getBacklogAgeMs(long readTimeMs, long nowMs) {
+        if (lastReadDelayEndMs >= readTimeMs - MAX_READ_DELAY_MS) {
+            return nowMs - backlogStartMs;
+        }
+        long startMs = suspensionStartMs;
+        return startMs < nowMs - MAX_READ_DELAY_MS ? nowMs - getBacklogStartMs(startMs) : 0;
+    }
+
+    private long getBacklogStartMs(long delayStartMs) {
+        return lastReadDelayEndMs >= delayStartMs - MAX_READ_DELAY_MS ? backlogStartMs : delayStartMs;
     }
 }

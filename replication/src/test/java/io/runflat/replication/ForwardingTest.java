@@ -210,6 +210,22 @@ class ForwardingTest {
     }
 
     @Test
+    void batchThatIsReadAfterASuspensionBelowItsTimeoutIsForwarded() {
+        suspendReading(15_000);
+
+        assertThat(sendBatch(formerLeader, batch).baseOffset).isZero();
+    }
+
+    @Test
+    void consecutiveSuspensionsAddUpToTheTimeout() {
+        suspendReading(18_000);
+        cluster.scheduler.runForMs(100);
+        suspendReading(18_000);
+
+        assertRejectedAndStored(formerLeader.appendBatch(batch.copy(), CONNECTION_ID));
+    }
+
+    @Test
     void batchIsNotForwardedIfTheCloseFollowsIt() {
         AppendResult stale = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
         cluster.scheduler.runForMs(5);
@@ -390,6 +406,13 @@ class ForwardingTest {
         return LongStream.of(values)
                 .mapToObj(value -> formerLeader.appendFromClient(value, CONNECTION_ID))
                 .toList();
+    }
+
+    private void suspendReading(long durationMs) {
+        ClientActivity client = formerLeader.getClient(CONNECTION_ID);
+        client.setReading(false, formerLeader.process);
+        cluster.scheduler.runForMs(durationMs);
+        client.setReading(true, formerLeader.process);
     }
 
     private void setFollowerDisksStalled(boolean isStalled) {

@@ -68,16 +68,15 @@ public final class MetadataRefreshTrigger {
     }
 
     /**
-     * Called before a dispatch. Requests that have waited in the socket are not forwarded. Their rejections would
-     * interleave with the retries of the first ones, whereas the close fails them all at once.
+     * Called before a dispatch. Requests that may have waited in the socket for their timeout are not forwarded. Their
+     * rejections would interleave with the retries of the first ones, whereas the close fails them all at once.
      */
     void checkBacklog() {
         ClientActivity activity = connection.getActivity();
-        if (activity.hasForwardedBatch() && !lingeringClose.isStarted()) {
-            long nowMs = loop.getClock().getMonotonicMs();
-            if (activity.hasReadDelaySince(nowMs - ClientActivity.MAX_READ_DELAY_MS, nowMs)) {
-                var _ = lingeringClose.start(true);
-            }
+        if (activity.hasForwardedBatch()
+                && !lingeringClose.isStarted()
+                && getBacklogAgeMs() > activity.getForwardedTimeoutMs() * 3L / 4) {
+            var _ = lingeringClose.start(true);
         }
     }
 
@@ -88,10 +87,7 @@ public final class MetadataRefreshTrigger {
         }
         if (hasForwardedBatch && !hasThrottled) {
             hasThrottled = true;
-            loop.scheduleMs(Math.max(TRANSIT_TIME_MS, getRemainingMinAgeMs()), () -> {
-                CodeProbes.recordHit("kafka.forwarded_producer_closed");
-                var _ = lingeringClose.start(true);
-            });
+            loop.scheduleMs(Math.max(TRANSIT_TIME_MS, getRemainingMinAgeMs()), this::closeAfterBacklog);
         }
     }
 
@@ -115,6 +111,22 @@ public final class MetadataRefreshTrigger {
             case LIBRDKAFKA -> (hasFetched || hasProduced) && !connection.hasProducedWithoutAcks();
             case KAFKA_PYTHON, KAFKAJS, FRANZ_GO, OTHER -> false;
         };
+    }
+
+    /** A backlog that the client had to send again could reach this broker after later batches reach the leader. */
+    private void closeAfterBacklog() {
+        checkBacklog();
+        if (getBacklogAgeMs() > 0 && !lingeringClose.isStarted() && connection.getChannel().isOpen()) {
+            loop.scheduleMs(POLL_INTERVAL_MS, this::closeAfterBacklog);
+        } else {
+            CodeProbes.recordHit("kafka.forwarded_producer_closed");
+            var _ = lingeringClose.start(true);
+        }
+    }
+
+    private long getBacklogAgeMs() {
+        long nowMs = loop.getClock().getMonotonicMs();
+        return connection.getActivity().getBacklogAgeMs(nowMs, nowMs);
     }
 
     private long getRemainingMinAgeMs() {

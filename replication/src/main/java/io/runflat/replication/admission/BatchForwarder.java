@@ -66,7 +66,7 @@ public final class BatchForwarder {
         // A batch joins an open queue even if it will be rejected, so that rejections are recorded in their order.
         ForwardingQueue queue = batch.isForwardable() ? queues.get(key) : null;
         if (queue == null && batch.origin != null && shouldForward(batch, batch.origin, resignationTimeMs)) {
-            batch.origin.client().markForwarded();
+            batch.origin.client().markForwarded(batch.origin.clientTimeoutMs());
             queue = new ForwardingQueue(shard, clients, batch.partitionId, this::canForward, () -> queues.remove(key));
             queues.put(key, queue);
         }
@@ -121,9 +121,9 @@ public final class BatchForwarder {
     }
 
     /**
-     * A request that is read soon after a pause, or after reading was suspended, may have any age. The suspension does
-     * not count for a batch that a leader has held or appended, because that wait suspends the reading, and the leader
-     * would have stored the batch at its end.
+     * A request that is read soon after a pause may have any age. One that is read after a suspension may be as old as
+     * that suspension. This does not count for a batch that a leader has held or appended, because that wait suspends
+     * the reading, and the leader would have stored the batch at its end.
      */
     private boolean isAwaited(IncomingBatch batch, AppendOrigin origin) {
         long nowMs = shard.getLoop().getClock().getMonotonicMs();
@@ -132,7 +132,7 @@ public final class BatchForwarder {
         return nowMs - origin.arrivalTimeMs() < origin.clientTimeoutMs()
                 && !client.isClosed()
                 && !client.isOutputClosed()
-                && (batch.hasReachedLeader || !client.hasReadDelaySince(earliestSendMs, nowMs))
+                && (batch.hasReachedLeader || client.getBacklogAgeMs(origin.arrivalTimeMs(), nowMs) < origin.clientTimeoutMs())
                 && !shard.getTicker().hasPausedSince(earliestSendMs);
     }
 }
