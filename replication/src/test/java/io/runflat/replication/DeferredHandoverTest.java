@@ -1,5 +1,6 @@
 package io.runflat.replication;
 
+import io.runflat.metadata.PartitionInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
@@ -204,6 +205,32 @@ class DeferredHandoverTest {
         cluster.scheduler.runForMs(2_000);
 
         assertThat(result.error == PartitionError.NONE || hasProposedHandover()).isTrue();
+    }
+
+    /** The client has delayed its first batch, as during a re-authentication, and sends the second to the leader. */
+    @Test
+    @ExpectedToFail(value = "slow-disk-moves-leader-after-15-s", withExceptions = AssertionError.class)
+    void stallThatOutlastsTheMemoryDoesNotReorderADelayedBatch() {
+        fillMemory();
+        cluster.scheduler.runForMs(16_000);
+        leader.otherClientsForwarding = ForwardingPolicy.ALWAYS;
+        TestBroker.AppendResult first;
+        TestBroker.AppendResult second;
+        if (hasProposedHandover()) {
+            cluster.handoverTarget = PartitionInfo.NO_BROKER;
+            cluster.electLeader(2, List.of(1, 2, 3));
+            cluster.commitIsr(2, 3);
+            cluster.getBroker(2).otherClientsForwarding = ForwardingPolicy.ALWAYS;
+            second = cluster.getBroker(2).appendFromClient(2, CONNECTION_ID);
+            cluster.scheduler.runForMs(150);
+            first = leader.appendFromClient(1, CONNECTION_ID);
+        } else {
+            first = leader.appendFromClient(1, CONNECTION_ID);
+            second = leader.appendFromClient(2, CONNECTION_ID);
+        }
+
+        assertThat(cluster.waitForResult(second).baseOffset)
+                .isEqualTo(cluster.waitForResult(first).baseOffset + 1);
     }
 
     private void fillMemory() {

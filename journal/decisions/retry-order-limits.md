@@ -1,0 +1,31 @@
+# Which reorderings without idempotence are protocol limits
+
+Three were listed as limits. A model that had not written those arguments tried to refute each with a fix.
+
+## Retries on another connection: refuted where a broker saw the batches
+
+The argument was that batches on two connections have no order. But the Java client and kafka-python retry the same bytes, and the broker that rejected them
+knows their order. It now announces their checksums to the ISR, and the connection on which one returns adopts that order. A false match only delays a batch.
+`RetryOrderTest.retriesOnAnotherConnectionKeepTheirOrder` passes unchanged.
+
+It stands for batches that a broken connection or a crash lost before any announcement. Their reversed retries are byte for byte what a client sends as new batches.
+
+## A batch that reaches the former leader late: stands
+
+| Attempt | Why it fails |
+|---|---|
+| Wait until the former leader's backlog has arrived | Built. It covers a slow forwarder, but not a batch that is still in the client |
+| The former leader closes its producers' connections at the handover, and the leader waits for that | The delayed batch returns as a retry that no broker has seen, behind the later one |
+| Hold the first batch until the former leader has no open producer connection | That is the previous attempt, or an unbounded wait for an idle client |
+| Order by record timestamps | The application sets them, and nothing shows that an earlier batch is missing |
+
+Only the first was built. The others fail by argument.
+
+## librdkafka at a handover: narrowed
+
+The argument was that librdkafka ignores `throttle_time_ms`, so it would stay on the former leader. It does refresh its metadata when a connection closes, and
+the close needs no idle connection: the broker stops taking requests. A close also fails all pending requests at once, and librdkafka requeues them in order.
+So its batches are now [forwarded](acknowledged-forwarding.md).
+
+It stands if librdkafka learns of the leader for another reason while a batch waits for the close, or is rejected because its forwarding failed. It then sends later batches first.
+Its retry is built anew, so no announced checksum matches. Never closing would avoid the first case, but adds 20 ms to every request for up to 5 minutes.
