@@ -63,8 +63,7 @@ class HandoverOrderIT {
         checkOrder("java", () -> {
             AtomicInteger failedCount = new AtomicInteger();
             int sentCount = 0;
-            try (KafkaProducer<String, String> producer =
-                    clients.createProducer(Map.of("acks", "1", "linger.ms", 0))) {
+            try (KafkaProducer<String, String> producer = clients.createProducer(Map.of("acks", "1", "linger.ms", 0))) {
                 for (; !Files.exists(getStopFile("java")); sentCount++) {
                     var _ = producer.send(
                             new ProducerRecord<>("java", sentCount / 4 % PARTITION_COUNT, null, "" + sentCount),

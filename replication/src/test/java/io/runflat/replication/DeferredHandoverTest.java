@@ -1,11 +1,11 @@
 package io.runflat.replication;
 
-import io.runflat.metadata.PartitionInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.RecordBatches;
 import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.storage.ReadStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -229,8 +229,7 @@ class DeferredHandoverTest {
             second = leader.appendFromClient(2, CONNECTION_ID);
         }
 
-        assertThat(cluster.waitForResult(second).baseOffset)
-                .isEqualTo(cluster.waitForResult(first).baseOffset + 1);
+        assertThat(cluster.waitForResult(second).baseOffset).isEqualTo(cluster.waitForResult(first).baseOffset + 1);
     }
 
     private void fillMemory() {

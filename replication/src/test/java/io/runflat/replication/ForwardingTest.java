@@ -254,11 +254,7 @@ class ForwardingTest {
 
     @Test
     void batchThatOlderAclsAllowedIsNotStored() {
-        cluster.security = new SecurityImage(
-                new AclSet(List.of()),
-                cluster.security.credentials(),
-                cluster.security.quotas(),
-                cluster.security.deletedUsers());
+        changeAcls();
         cluster.publishImage(2, 3);
 
         assertRejectedAndStored(formerLeader.appendBatch(batch.copy(), CONNECTION_ID));
@@ -308,13 +304,12 @@ class ForwardingTest {
     /** The retry of batch 1 arrives between batches 2 and 3, while the leader holds the connection's first batch. */
     @Test
     void newBatchDoesNotOvertakeOneThatWaitedForARetry() {
-        leader.process.pause();
         AppendResult rejected = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
-        ByteBuf second = createBatch(2);
-        formerLeader.appendBatch(second.copy(), CONNECTION_ID);
+        cluster.scheduler.runForMs(1);
+        changeAcls();
+        cluster.electLeader(1, List.of(1, 2, 3));
+        formerLeader.appendFromClient(2, CONNECTION_ID);
         assertThat(cluster.waitForResult(rejected).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
-        cluster.electLeader(1, List.of(1, 3));
-        formerLeader.appendBatch(second.copy(), CONNECTION_ID);
         formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
         formerLeader.appendFromClient(3, CONNECTION_ID);
         cluster.scheduler.runForMs(1_000);
@@ -406,6 +401,15 @@ class ForwardingTest {
         return LongStream.of(values)
                 .mapToObj(value -> formerLeader.appendFromClient(value, CONNECTION_ID))
                 .toList();
+    }
+
+    /** From the next image, the leader rejects the batches that are being forwarded. */
+    private void changeAcls() {
+        cluster.security = new SecurityImage(
+                new AclSet(List.of()),
+                cluster.security.credentials(),
+                cluster.security.quotas(),
+                cluster.security.deletedUsers());
     }
 
     private void suspendReading(long durationMs) {

@@ -116,7 +116,9 @@ public final class MetadataRefreshTrigger {
     /** A backlog that the client had to send again could reach this broker after later batches reach the leader. */
     private void closeAfterBacklog() {
         checkBacklog();
-        if (getBacklogAgeMs() > 0 && !lingeringClose.isStarted() && connection.getChannel().isOpen()) {
+        if (getBacklogAgeMs() > 0
+                && !lingeringClose.isStarted()
+                && connection.getChannel().isOpen()) {
             loop.scheduleMs(POLL_INTERVAL_MS, this::closeAfterBacklog);
         } else {
             CodeProbes.recordHit("kafka.forwarded_producer_closed");

@@ -132,7 +132,8 @@ public final class BatchForwarder {
         return nowMs - origin.arrivalTimeMs() < origin.clientTimeoutMs()
                 && !client.isClosed()
                 && !client.isOutputClosed()
-                && (batch.hasReachedLeader || client.getBacklogAgeMs(origin.arrivalTimeMs(), nowMs) < origin.clientTimeoutMs())
+                && (batch.hasReachedLeader
+                        || client.getBacklogAgeMs(origin.arrivalTimeMs(), nowMs) < origin.clientTimeoutMs())
                 && !shard.getTicker().hasPausedSince(earliestSendMs);
     }
 }
