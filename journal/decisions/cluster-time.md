@@ -56,6 +56,11 @@ Both variants ran once on 0.3.0, with defaults:
 By reading: the checkpoint at 600 s flushes the small log and stores the new segment at once, with an unknown write time. The retention check sets that a second later, in memory, and only the checkpoint at 1,200 s stores it.
 A restart in between gave the segment a new write time, by the stepped clock. Offsets are checked only 600 s after a coordinator's election.
 
+## On real processes
+
+Release 0.3.0 wrote records and offsets with all clocks 4 days behind. All six nodes were killed, and started with this build and clocks 10 days ahead. Nine rounds of kills under load followed, two of all nodes,
+with clocks set to errors of up to 30 days. All 2,000 old records and 12 offsets stayed. With a retention of 45 s and 14,418 batches, the youngest deleted batch was 45.9 s old, and the log was empty 39 s after the final checks.
+
 ## Other costs
 
 - An idle cluster commits an entry every 3 s, so a controller backup is behind the brokers within 3 s, as it always was under load.
