@@ -43,4 +43,6 @@ The tie at exactly half goes to the running cluster: two racks keep their failov
 
 ## Not covered
 
+A broker cannot prove after a restart that it never applied its stored version. If an unwitnessed entry is lost, such a broker is still refused, although nothing depends on that entry.
+
 The model has one history and no terms. A peer that has kept running reports the brokers of its applied entries, so the gate asks the previous set if that peer's last, unapplied entries change the registered brokers.

@@ -76,7 +76,7 @@ class ClusterRestartIT {
             } else if (reportCount > Collections.frequency(brokers, LAGGING) && !controllers.contains(INTACT)) {
                 return BROKER_IS_AHEAD;
             }
-            return reportCount >= 2 ? null : "reports from half of the 3 registered brokers";
+            return reportCount >= 2 ? null : "reports from more than half of the 3 registered brokers";
         }
     }
 
@@ -116,6 +116,41 @@ class ClusterRestartIT {
                 topics.forEach(CheckedTopic::assertLogHasAcknowledgedValues);
             }
         }
+    }
+
+    @Test
+    void decisionWaitsForWitnessesAndThenSurvivesAnOldDisk() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 3, 3))) {
+            saveControllerDisks(cluster);
+            cluster.killNode(1003);
+            JavaClients clients = new JavaClients(cluster.getBootstrapServers().split(",", -1)[2]);
+            CheckedTopic earlierTopic = new CheckedTopic(clients, "earlier", cluster.getBrokerIds());
+            earlierTopic.appendValues(20, 0);
+
+            cluster.killNodes(List.of(1, 2));
+            waitForLogMessage(cluster, List.of(1001, 1002), "has not taken effect");
+            cluster.startNode(2);
+            CheckedTopic laterTopic = new CheckedTopic(clients, "later", List.of(2, 3));
+            laterTopic.appendValues(20, 0);
+
+            cluster.killAllNodes();
+            cluster.restoreDisk(1002);
+            List.of(1002, 1003, 1, 2).forEach(cluster::launchNode);
+            waitForLogMessage(cluster, List.of(1002, 1003), BROKER_IS_AHEAD);
+            assertThat(hasLogged(cluster, List.of(1002, 1003), "Joining the quorum"))
+                    .isFalse();
+
+            cluster.startAllNodes();
+            new OperatorCommands(directory, cluster).waitUntilHealthy();
+            earlierTopic.assertLogHasAcknowledgedValues();
+            laterTopic.assertLogHasAcknowledgedValues();
+        }
+    }
+
+    private static void waitForLogMessage(LocalCluster cluster, List<Integer> nodeIds, String text) {
+        assertThat(Waits.waitUntil(JavaClients.TIMEOUT, () -> hasLogged(cluster, nodeIds, text)))
+                .as("one of the nodes %s has logged: %s", nodeIds, text)
+                .isTrue();
     }
 
     /** Returns clients of the other brokers. */
