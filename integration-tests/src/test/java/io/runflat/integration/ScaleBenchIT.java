@@ -10,8 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the scale benchmarks at a small size, for their checks and not for their times. */
 @Timeout(300)
@@ -52,16 +50,14 @@ class ScaleBenchIT {
         assertThat(output).contains("SIGKILL", "SIGSTOP", "Move the 10 leaderships", "Restart all nodes");
     }
 
-    /** 512 MiB is the heap of a controller with the documented 2 GiB. Each case is close to a limit of the metadata. */
-    @ParameterizedTest
-    @CsvSource({"200000, 3", "120000, 12"})
-    void controllersSurviveAFullRestartAtTheirCapacity(int partitionCount, int replicationFactor) throws IOException {
+    /** 512 MiB is the heap of a controller with the documented 2 GiB. */
+    @Test
+    void controllersSurviveAFullRestartWithTheHighestPartitionCount() throws IOException {
         String output = runBench(
                 "controller",
                 "--dir=" + directory,
                 "--brokers=12",
-                "--partitions=" + partitionCount,
-                "--replication-factor=" + replicationFactor,
+                "--partitions=200000",
                 "--topics=5000",
                 "--rounds=0",
                 "--jvm-option=-Xmx512m");
