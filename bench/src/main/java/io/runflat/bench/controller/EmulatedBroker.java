@@ -153,7 +153,13 @@ final class EmulatedBroker {
             Heartbeat.BrokerStatus status = brokerEpoch == RegisterBrokerRequest.NO_EPOCH
                     ? null
                     : new Heartbeat.BrokerStatus(brokerId, brokerEpoch, position, version, false, directories, null);
-            return new Heartbeat(formationId, version, status, System.nanoTime());
+            return new Heartbeat(
+                    formationId,
+                    version,
+                    status,
+                    System.nanoTime(),
+                    new Heartbeat.BrokerHistory(
+                            brokerId, List.of(), /* acceptedVersion= */ null, /* durableVersion= */ version));
         }
 
         @Override
