@@ -46,6 +46,13 @@ Without a controller the fetch still waits, but then nothing new expires.
   Batches within the arrival's resolution of 50 ms now count as concurrent.
 - The three-broker model took 567 s and 99,825,095 states, so it is a full check.
 
+## Checks
+
+- `FORCED_ELECTIONS`: seeds 1 to 300 pass, with 4,277 forced elections. If leaders ignore the prefixes, 7 of the first 10 fail.
+- On real processes, librdkafka deleted and polled log starts under load, through 6 kills and pauses. No log start fell, in 109 deletions and 159,996 records.
+  It returned its placeholder -1001 without an error for 31 ListOffsets calls during the faults. The first run counted those as falls; their cause was not traced.
+- The median deletion took 545 ms, since a request on an idle connection waits 500 ms for a close.
+
 ## Limits
 
 - A forced winner serves expired records until its retention check or a peer's return. A follower whose start is above the divergence resets its log without reporting it.
