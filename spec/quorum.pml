@@ -44,6 +44,12 @@ hidden byte id, holders, required, reporters, longest, is_open;
 #define REQUIRED_BROKERS registered[witnessed]
 #endif
 
+#ifdef NO_REGISTERED_BROKER
+#define CAN_WITNESS(set) true
+#else
+#define CAN_WITNESS(set) ((set) != 0)
+#endif
+
 inline advance_witnessed() {
     holders = 0;
     for (id : 0 .. BROKER_COUNT - 1) {
@@ -57,7 +63,7 @@ inline advance_witnessed() {
     :: stored[0] > witnessed && stored[1] > witnessed && stored[2] > witnessed -> witnessed++
     :: else ->
         if
-        :: 2 * COUNT(holders & required) >= COUNT(required) -> witnessed++
+        :: CAN_WITNESS(required) && 2 * COUNT(holders & required) >= COUNT(required) -> witnessed++
         :: else -> skip
         fi
 #endif
@@ -70,12 +76,10 @@ inline evaluate_gate() {
     required = registered[longest];
 #if defined(NO_STRICT_MAJORITY)
     is_open = required != 0 && 2 * COUNT(reporters & required) >= COUNT(required);
-#elif defined(NO_REGISTERED_BROKER)
-    is_open = (required == 0 && reporters != 0) || 2 * COUNT(reporters & required) > COUNT(required);
 #elif defined(NO_PARTIAL_START)
     is_open = false;
 #else
-    is_open = 2 * COUNT(reporters & required) > COUNT(required);
+    is_open = (required == 0 && reporters != 0) || 2 * COUNT(reporters & required) > COUNT(required);
 #endif
     for (id : 0 .. BROKER_COUNT - 1) {
         is_open = is_open && !(HAS(reporters, id) && durable[id] > longest)

@@ -10,7 +10,7 @@ The inputs are indeed equal, so no gate can tell them apart. But the first histo
 
 A version takes effect once one controller more than a majority stores it, or half of the brokers do. A gate without all controllers needs more than half of the brokers. The two sets intersect.
 
-`spec/quorum.pml` was written first. It is safe with 4 brokers and 2 versions (1,083,578 states), and asserts that intact disks still start without one controller and a minority of the brokers. Each of these variants has a counterexample:
+`spec/quorum.pml` was written first. It is safe with 4 brokers and 2 versions (959,016 states), and asserts that intact disks still start without one controller and a minority of the brokers. Each of these variants has a counterexample:
 
 | Variant | Failure |
 |---|---|
@@ -18,7 +18,7 @@ A version takes effect once one controller more than a majority stores it, or ha
 | A received version counts before it is synced | The witnesses forget it in the outage |
 | The current brokers witness, instead of those before the entry | New brokers witness their own registration, and the old log asks none of them |
 | The gate accepts half | Two halves do not intersect |
-| A log without brokers accepts any report | Nobody was required to witness |
+| An empty set of brokers witnesses everything | A log without brokers accepts any report. Closing the gate for such a log was tried first, and failed `QuorumStartupTest`, which restores one |
 | The gate waits for all controllers | Safe, but the cluster does not start after an outage |
 
 The gate's shortcut "all unfenced brokers" had to go for the same reason as the half: the fenced ones may have returned and been the witnesses.

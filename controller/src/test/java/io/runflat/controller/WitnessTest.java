@@ -132,6 +132,19 @@ class WitnessTest {
         cluster.waitUntil(() -> added.stream().allMatch(broker -> broker.serving.isDone()), 1_000);
     }
 
+    /** A log that ends before this registration would accept the report of any empty broker. */
+    @Test
+    void firstRegistrationNeedsTheControllersAsWitnesses() {
+        cluster = new TestCluster(0);
+        cluster.log.setRedundant(false);
+        TestBroker broker = cluster.startBroker(1, cluster.createDirectory());
+        cluster.scheduler.runForMs(WAIT_MS);
+        assertThat(broker.serving).isNotDone();
+
+        cluster.log.setRedundant(true);
+        cluster.waitUntil(broker.serving::isDone, 1_000);
+    }
+
     private int getAppliedLeader(int brokerId, PartitionId partitionId) {
         return cluster.getBroker(brokerId)
                 .lifecycle

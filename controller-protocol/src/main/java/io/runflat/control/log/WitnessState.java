@@ -38,7 +38,7 @@ record WitnessState(long version, List<BrokerSet> formerBrokers) {
 
     /**
      * Returns the highest version that the brokers witness. It is at most one above the last version of
-     * {@code currentBrokers}.
+     * {@code currentBrokers}. An empty set witnesses nothing, because a log without brokers accepts any report.
      */
     long computeBrokerVersion(BrokerSet currentBrokers, IntToLongFunction getDurableVersion) {
         long witnessedVersion = version;
@@ -47,7 +47,7 @@ record WitnessState(long version, List<BrokerSet> formerBrokers) {
                     .mapToLong(getDurableVersion::applyAsLong)
                     .sorted()
                     .toArray();
-            long medianVersion = versions.length == 0 ? Long.MAX_VALUE : versions[versions.length / 2];
+            long medianVersion = versions.length == 0 ? 0 : versions[versions.length / 2];
             if (medianVersion <= brokers.lastVersion()) {
                 return Math.max(witnessedVersion, medianVersion);
             }

@@ -43,11 +43,8 @@ final class BrokerConfirmation {
     @Nullable
     String findMissingConfirmation(MemberStatus member) {
         LogSummary summary = member.summary();
-        if (summary == null || summary.version() == 0) {
+        if (summary == null || summary.brokerIds().isEmpty()) {
             return reports.isEmpty() ? "a report from a broker" : findBrokerAhead(member);
-        }
-        if (summary.brokerIds().isEmpty()) {
-            return "a log in which a broker is registered";
         }
         String brokerAhead = findBrokerAhead(member);
         List<Integer> reportingIds =

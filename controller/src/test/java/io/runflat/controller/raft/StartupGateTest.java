@@ -167,14 +167,6 @@ class StartupGateTest {
         assertThat(pollFor(LONG_WAIT_MS, member, member)).isNotNull();
     }
 
-    @Test
-    void logFromBeforeTheFirstRegistrationNeedsAllControllers() {
-        MemberStatus member = createStatusWithBrokers(1, List.of(), List.of());
-        addBrokerPosition(Position.NONE);
-
-        assertThat(pollFor(LONG_WAIT_MS, member, member)).isNull();
-    }
-
     /** {@code WitnessTest} shows that version 20 takes effect only once two of the three brokers store it. */
     @ParameterizedTest
     @CsvSource({"1, 2", "1, 3", "2, 3"})
