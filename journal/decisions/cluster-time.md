@@ -61,6 +61,8 @@ A restart in between gave the segment a new write time, by the stepped clock. Of
 Release 0.3.0 wrote records and offsets with all clocks 4 days behind. All six nodes were killed, and started with this build and clocks 10 days ahead. Nine rounds of kills under load followed, two of all nodes,
 with clocks set to errors of up to 30 days. All 2,000 old records and 12 offsets stayed. With a retention of 45 s and 14,418 batches, the youngest deleted batch was 45.9 s old, and the log was empty 39 s after the final checks.
 
+In the simulator, 100 `TIME_RETENTION` seeds pass, with 149 clock jumps during full outages. With a successor that continues from its wall clock, 5 of the first 12 fail.
+
 ## Other costs
 
 - An idle cluster commits an entry every 3 s, so a controller backup is behind the brokers within 3 s, as it always was under load.
