@@ -6,7 +6,9 @@ import io.runflat.control.protocol.AlterCredentialsRequest;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.CreateAclsRequest;
 import io.runflat.control.protocol.DeleteAclsRequest;
+import io.runflat.control.protocol.DeleteTopicsRequest;
 import io.runflat.control.protocol.Outcome;
+import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.AclFilter;
@@ -24,7 +26,8 @@ class RevocationTest {
     private static final ScramCredential CREDENTIAL =
             new ScramCredential(4096, new byte[] {1}, new byte[] {2}, new byte[] {3});
 
-    private final TestCluster cluster = new TestCluster(3);
+    private final TestCluster cluster = new TestCluster(
+            3, new SubstituteConfig(false, 0, 0), _ -> null, created -> created.bootstrapUser = "admin");
 
     @BeforeEach
     void grantAccess() {
@@ -76,6 +79,28 @@ class RevocationTest {
         cluster.getBroker(2).process.resume();
         cluster.waitUntil(() -> !cluster.isFenced(2), 1_000);
         assertThat(deleteAcls()).isEqualTo(Outcome.SUCCESS);
+    }
+
+    @Test
+    void timesOutWhileTheIsrOfADeletedTopicIsUnreachable() {
+        pauseIsr();
+        var topicId = cluster.getImage().topicsByName().get("events").id();
+        assertThat(cluster.send(new DeleteTopicsRequest(List.of(topicId))).outcomes())
+                .map(Outcome::error)
+                .containsExactly(ControllerError.TIMED_OUT);
+
+        assertThat(deleteAcls().error()).isEqualTo(ControllerError.TIMED_OUT);
+
+        cluster.getBroker(2).process.resume();
+        cluster.waitUntil(() -> !cluster.isFenced(2), 1_000);
+        assertThat(deleteAcls()).isEqualTo(Outcome.SUCCESS);
+    }
+
+    @Test
+    void firstCredentialOfTheBootstrapUserIsARevocation() {
+        pauseIsr();
+
+        assertThat(alterCredential("admin", CREDENTIAL).error()).isEqualTo(ControllerError.TIMED_OUT);
     }
 
     @Test

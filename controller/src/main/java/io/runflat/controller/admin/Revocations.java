@@ -52,15 +52,18 @@ public final class Revocations {
             if (revocation.barrier != null) {
                 revocation.barrier.advanceTime(elapsedMs);
             } else if (revocation.outcome == null && brokers.getLowestAppliedVersion() >= revocation.version) {
-                revocation.barrier = new ServingBarrier(
-                        state,
-                        brokers,
-                        writer.getWrittenVersion(),
-                        ServingBarrier.listDistinctIsrs(
-                                state.getTopics().stream().flatMap(topic -> topic.getPartitions().stream())));
+                revocation.barrier = new ServingBarrier(state, brokers, writer.getWrittenVersion(), listServingIsrs());
             }
             return findOutcome(revocation) != null;
         });
+    }
+
+    /** The ISRs of a deleted topic may serve it until its tombstone is removed. */
+    private List<List<Integer>> listServingIsrs() {
+        List<List<Integer>> isrs = new ArrayList<>(ServingBarrier.listDistinctIsrs(
+                state.getTopics().stream().flatMap(topic -> topic.getPartitions().stream())));
+        state.getTombstones().forEach(tombstone -> isrs.addAll(tombstone.isrs()));
+        return isrs;
     }
 
     private @Nullable Outcome findOutcome(Revocation revocation) {

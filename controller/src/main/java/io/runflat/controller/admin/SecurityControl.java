@@ -75,12 +75,16 @@ public final class SecurityControl {
         };
     }
 
-    /** Every change but a user's first credential is a revocation: PLAIN accepts only the newest password. */
+    /**
+     * Every change but a user's first credential is a revocation: PLAIN accepts only the newest password. The first
+     * credential of a bootstrap user revokes {@code sasl.bootstrap.password}.
+     */
     public Supplier<Outcome.@Nullable Response> alterCredentials(
             AlterCredentialsRequest request, ClusterCapacity capacity) {
         List<Boolean> isRevocation = request.changesByUser().stream()
                 .map(changes -> changes.stream()
                         .anyMatch(change -> change.credential() == null
+                                || state.isBootstrapUser(change.key().user())
                                 || state.findNewestCredential(change.key().user())
                                         .isPresent()))
                 .toList();
