@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,21 +66,30 @@ final class SegmentRewriteTest {
         assertLogsAreWhole(storage);
     }
 
-    /** Compaction or a repair replaces a part of the segment during the rewrite. */
-    @ParameterizedTest
-    @MethodSource("listDelaysMs")
-    void doesNotUndoAnotherReplacement(long delayMs) throws IOException {
-        SimulatedStorage storage = createStorage(delayMs).startDirectory();
-        PartitionLog log = storage.findLog(0);
-        storage.scheduler.runForMs(delayMs);
-        List<TestBatch> batches = new ArrayList<>(createBatches(0, 70, 1_100));
-        batches.set(0, createBatches(0, 1, 100).getFirst());
+    /** Compaction or a repair replaces a part of the segment, starting at each of the rewrite's last tasks. */
+    @Test
+    void doesNotUndoAnotherReplacement() throws IOException {
+        SimulatedStorage undisturbed = createStorage(1).startDirectory();
+        Path oldSegment = findSegment(undisturbed, 0, 0);
+        AtomicInteger taskCount = new AtomicInteger();
+        undisturbed.scheduler.runUntil(
+                () -> taskCount.incrementAndGet() > 0
+                        && !undisturbed.listFiles(".log").contains(oldSegment),
+                SCRUB_MS);
 
-        storage.repairRange(log, batches.subList(0, 1));
-        storage.scheduler.runForMs(SCRUB_MS);
+        for (int taskIndex = Math.max(0, taskCount.get() - 100); taskIndex < taskCount.get(); taskIndex++) {
+            SimulatedStorage storage = createStorage(1).startDirectory();
+            AtomicInteger remainingCount = new AtomicInteger(taskIndex);
+            storage.scheduler.runUntil(() -> remainingCount.getAndDecrement() <= 0, SCRUB_MS);
+            List<TestBatch> batches = new ArrayList<>(createBatches(0, 70, 1_100));
+            batches.set(0, createBatches(0, 1, 100).getFirst());
 
-        storage.assertLogEndsWith(log, batches);
-        assertOnlyTheLostRangeRemainsOld(storage);
+            storage.repairRange(storage.findLog(0), batches.subList(0, 1));
+            storage.scheduler.runForMs(SCRUB_MS);
+
+            storage.assertLogEndsWith(storage.findLog(0), batches);
+            assertOnlyTheLostRangeRemainsOld(storage);
+        }
     }
 
     @Test
