@@ -54,6 +54,17 @@ Wrong guesses and finds on the way:
 
 `producers.pml` with `EXPIRY` checks the rules in 4,591,736 states, and fails without each of four of them.
 
+## A crash that the new scenario found
+
+The simulator had never expired a producer. `PRODUCER_EXPIRY` failed 2 of 240 seeds (1083 and 1087 on `07a587ca`) with an exception in `UndoLog`.
+A checkpoint holds unflushed committed batches beside the rows, and decoding recorded them again, relying on the rows to cover them. For an expired producer
+they created a row. If a skipped range followed, that row was outdated, and its undo records stayed until the next expiration removed the row under them.
+
+Dropping committed undo records before each expiration passed both seeds, but kept the outdated row, which could let a retry be stored twice. Decoding now
+records only the uncommitted batches. A first attempt assumed that an image has none, and its own format check failed.
+
+In 320 seeds, the scenario never reached a retry without its original. Only unit tests, the model and `DeletedBatchRetryIT` cover that rule.
+
 ## Attempts to refute the protocol limits
 
 | Limit | Attempt | Result |

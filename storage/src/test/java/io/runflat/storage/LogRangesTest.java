@@ -9,6 +9,7 @@ import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.history.EpochTable;
+import io.runflat.storage.history.ProducerTable;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,23 @@ final class LogRangesTest {
         assertThat(log.getRanges().getContiguousDurableOffset()).isEqualTo(10);
         assertThat(log.getEpochHistory().findEpochOfOffset(100)).isEqualTo(2);
         storage.assertLogEndsWith(log, later);
+    }
+
+    /** Its later batches may be in a skipped range, so such a row could let their retries be appended. */
+    @Test
+    void checkpointedBatchGivesAnExpiredProducerNoRow() {
+        PartitionLog log = storage.createLog(2);
+        storage.appendCommittedBatches(log, 1, 100);
+        new TestBatch(1, 1, 1, 100, 0, 7, 0).appendTo(log);
+        storage.appendCommittedBatches(log, 1, 100);
+        ((ProducerTable) log.getProducerHistory()).expireProducers(Long.MAX_VALUE, log.getCommittedOffset());
+        // Enough for a checkpoint, and too little for a flush of the idle log.
+        storage.appendCommittedBatches(source, 300, BATCH_SIZE);
+        storage.restartAfterPowerLoss();
+
+        assertThat(storage.findLog(2).getProducerHistory().findExpiredEndOffset(7))
+                .isEqualTo(2);
+        assertThat(storage.findLog(2).getProducerHistory().containsProducer(7)).isFalse();
     }
 
     @Test

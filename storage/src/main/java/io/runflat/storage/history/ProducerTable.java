@@ -94,7 +94,7 @@ public final class ProducerTable implements ProducerHistory {
     }
 
     /**
-     * Ignores a batch that the table already covers, since a checkpoint has committed batches beside their rows.
+     * Ignores a batch that the table already covers.
      *
      * @param epochStartOffset where the batch's leader epoch starts
      */

@@ -12,6 +12,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.file.FormatVersion;
+import io.runflat.storage.history.ProducerTable;
 
 /** The stored form of a {@link LogState}: its checkpoint image, and the fields of its WAL entries. */
 public final class LogCodec {
@@ -45,15 +46,19 @@ public final class LogCodec {
         }
         // The table of a version 1 follower may be ahead of its log.
         parts.history.removeBatchesFrom(committedOffset);
-        parts.history.moveTo(log.epochs, log.producers);
+        ProducerTable committedProducers = new ProducerTable();
+        parts.history.moveTo(log.epochs, committedProducers);
         log.extents.decodeExtents(log.partitionId, input, formatVersion);
         for (ByteBuf run : parts.unflushedRuns) {
-            if (run.isReadable(RecordBatches.HEADER_SIZE)) {
-                restoreSkip(log, RecordBatches.getBaseOffset(run, run.readerIndex()));
-            }
-            appendBatches(log, run, nowMs);
+            restoreSkip(log, run, committedOffset);
+            appendBatchesBelow(log, run, committedOffset, nowMs);
         }
         restoreSkip(log, committedOffset);
+        // The image's rows cover its committed batches, which would give an expired producer an outdated row.
+        log.producers.replaceWith(committedProducers);
+        for (ByteBuf run : parts.unflushedRuns) {
+            appendBatches(log, run, nowMs);
+        }
         log.restoreReceivedHistory(parts);
         if (input.isReadable()) {
             log.restoreIntegrity(input, formatVersion);
@@ -70,6 +75,12 @@ public final class LogCodec {
     }
 
     /** The unflushed batches of an image are consecutive, except where the log has skipped offsets. */
+    private static void restoreSkip(LogState log, ByteBuf run, long committedOffset) {
+        if (run.isReadable(RecordBatches.HEADER_SIZE)) {
+            restoreSkip(log, Math.min(RecordBatches.getBaseOffset(run, run.readerIndex()), committedOffset));
+        }
+    }
+
     private static void restoreSkip(LogState log, long offset) {
         if (offset > log.tail.getEndOffset()) {
             log.tail.skipTo(offset);
@@ -78,7 +89,12 @@ public final class LogCodec {
 
     /** A placeholder of format version 1 becomes a lost range. */
     static void appendBatches(LogState log, ByteBuf batches, long nowMs) {
-        while (batches.isReadable()) {
+        appendBatchesBelow(log, batches, Long.MAX_VALUE, nowMs);
+    }
+
+    /** Leaves the batches from {@code endOffset} on in {@code batches}. */
+    private static void appendBatchesBelow(LogState log, ByteBuf batches, long endOffset, long nowMs) {
+        while (batches.isReadable() && log.tail.getEndOffset() < endOffset) {
             int size = RecordBatches.getSize(batches, batches.readerIndex());
             if (size < RecordBatches.HEADER_SIZE
                     || size > batches.readableBytes()
