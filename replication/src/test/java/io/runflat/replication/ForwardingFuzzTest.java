@@ -39,6 +39,7 @@ class ForwardingFuzzTest extends FuzzTest {
                                 7,
                                 0,
                                 1_000,
+                                false,
                                 false),
                         new Append(
                                 2,
@@ -49,7 +50,8 @@ class ForwardingFuzzTest extends FuzzTest {
                                 7,
                                 0,
                                 1_000,
-                                true),
+                                true,
+                                false),
                         new Announcement(3, TestCluster.PARTITION_ID, List.of(1, 2, 3)),
                         new Result(4, Status.APPENDED))
                 .map(message -> {

@@ -117,6 +117,43 @@ class ForwardingTest {
     }
 
     @Test
+    void batchWhosePositionWasLostInACrashIsNotAppendedAgain() {
+        sendBatch(formerLeader, createBatch(100));
+        cluster.network.blockLink(leader.endpoint, formerLeader.endpoint);
+        AppendResult result = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
+        cluster.waitUntil(() -> cluster.getBroker(3).getLog().getEndOffset() == 2);
+        leader.crash();
+        cluster.scheduler.runForMs(500);
+        cluster.electLeader(3, List.of(1, 3));
+        cluster.waitForResult(result);
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(cluster.getBroker(3).readCommitted()).containsExactly(100L, 1L);
+        assertThat(result.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    /** Only broker 3 replicates the batch from broker 2, and it misses the epoch in which broker 1 appends it. */
+    @Test
+    void batchIsNotAppendedAgainByALeaderThatHasItAtAnEarlierPosition() {
+        TestBroker lastLeader = cluster.getBroker(3);
+        cluster.getBroker(4).clientsReverseRetries = true;
+        cluster.network.blockLink(leader.endpoint, formerLeader.endpoint);
+        AppendResult result = cluster.getBroker(4).redirectBatch(batch.copy(), CONNECTION_ID);
+        cluster.waitUntil(() -> lastLeader.getLog().getEndOffset() == 1);
+        cluster.network.blockLink(formerLeader.endpoint, lastLeader.endpoint);
+        cluster.electLeader(1, List.of(1, 2, 3));
+        cluster.waitUntil(() -> formerLeader.getLog().getEndOffset() == 1);
+        cluster.scheduler.runForMs(50);
+        formerLeader.crash();
+        cluster.electLeader(3, List.of(2, 3));
+        cluster.waitForResult(result);
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(lastLeader.readCommitted()).containsExactly(1L);
+        assertThat(result.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @Test
     void uncommittedBatchIsRejectedSoonAfterItsLeaderHasStoppedResponding() {
         setFollowerDisksStalled(true);
         AppendResult result = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
@@ -321,6 +358,8 @@ class ForwardingTest {
     void reelectedLeaderDoesNotAppendAheadOfABatchThatItIsForwarding() {
         sendBatch(formerLeader, createBatch(100));
         leader.process.pause();
+        // After this time, the first batch waits for a probe and is not sent.
+        cluster.scheduler.runForMs(200);
         AppendResult first = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
         cluster.scheduler.runForMs(30);
         cluster.electLeader(1, List.of(1, 3));
@@ -328,6 +367,23 @@ class ForwardingTest {
 
         assertThat(cluster.waitForResult(first).baseOffset).isEqualTo(1);
         assertThat(cluster.waitForResult(second).baseOffset).isEqualTo(2);
+        assertThat(formerLeader.readCommitted()).containsExactly(100L, 1L, 2L);
+    }
+
+    @Test
+    void reelectedLeaderDoesNotAppendAheadOfTheRetryOfABatchWithAnUnknownPosition() {
+        sendBatch(formerLeader, createBatch(100));
+        leader.process.pause();
+        AppendResult first = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
+        cluster.scheduler.runForMs(30);
+        cluster.electLeader(1, List.of(1, 3));
+        ByteBuf secondBatch = createBatch(2);
+        AppendResult second = formerLeader.appendBatch(secondBatch.copy(), CONNECTION_ID);
+        assertThat(cluster.waitForResult(first).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(cluster.waitForResult(second).error).isEqualTo(PartitionError.EARLIER_BATCH_REJECTED);
+
+        assertThat(sendBatch(formerLeader, batch).baseOffset).isEqualTo(1);
+        assertThat(sendBatch(formerLeader, secondBatch).baseOffset).isEqualTo(2);
         assertThat(formerLeader.readCommitted()).containsExactly(100L, 1L, 2L);
     }
 

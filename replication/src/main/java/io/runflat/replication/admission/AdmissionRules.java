@@ -148,7 +148,7 @@ public final class AdmissionRules {
             return new Duplicate(leader, formerOffset, Decision.readLogAppendTime(batch.source, batch.index));
         }
         // Below the log start, the epoch history no longer shows whether the batch was committed.
-        boolean mayBeStored = batch.wasAppended && formerOffset < log.getStartOffset();
+        boolean mayBeStored = batch.hasEarlierPosition || (batch.wasAppended && formerOffset < log.getStartOffset());
         return mayBeStored
                         || forwarded.isOutdated(
                                 leader.getEpoch(), replica.getShard().getAclVersion())

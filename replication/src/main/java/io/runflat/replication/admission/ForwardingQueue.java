@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Forwards the batches of one client connection and partition until they are committed. A batch is sent only once its
  * predecessor is in the leader's log, so a failure leaves no gap. After an election, the uncommitted batches go to the
- * next leader with their positions, by which it recognizes those that it has. Owned by the shard's event loop.
+ * next leader with their positions, by which it recognizes those that it has. A batch whose position is unknown is
+ * rejected instead. Owned by the shard's event loop.
  */
 final class ForwardingQueue {
     /** How long a batch waits for the next leader after its connection or its leader epoch has ended. */
@@ -34,7 +35,6 @@ final class ForwardingQueue {
     /** One transmission. A batch gets a new one for each leader epoch, and the results of earlier ones are ignored. */
     private static final class Attempt {
         final IncomingBatch batch;
-        boolean isAppended;
         boolean isCancelled;
 
         Attempt(IncomingBatch batch) {
@@ -58,6 +58,10 @@ final class ForwardingQueue {
     private final ArrayDeque<Attempt> attempts = new ArrayDeque<>();
     private final ArrayDeque<IncomingBatch> unsent = new ArrayDeque<>();
     private @Nullable ForwardingClient client;
+
+    /** The last attempt until its first result, even if it is cancelled. The leader may have appended it. */
+    private @Nullable Attempt unansweredAttempt;
+
     private State state = State.AWAITING_ELECTION;
     private int leaderEpoch = RejectionHistory.NO_EPOCH;
     private long lastProgressMs;
@@ -101,7 +105,7 @@ final class ForwardingQueue {
         if (info == null || shard.areReadsStopped()) {
             cancelAttempts(attempts.peek());
             state = State.FAILED;
-        } else if (info.leaderEpoch() != leaderEpoch && !hasUnansweredAttempt()) {
+        } else if (info.leaderEpoch() != leaderEpoch && unansweredAttempt == null) {
             changeLeader(info);
         }
         if (state == State.SENDING) {
@@ -119,11 +123,6 @@ final class ForwardingQueue {
             }
             unsent.clear();
         }
-    }
-
-    /** Until the result arrives, the position of that batch is unknown. */
-    private boolean hasUnansweredAttempt() {
-        return !attempts.isEmpty() && !attempts.getLast().isAppended;
     }
 
     private void changeLeader(PartitionInfo info) {
@@ -146,13 +145,13 @@ final class ForwardingQueue {
 
     private void sendNextBatch(ForwardingClient target) {
         IncomingBatch batch = unsent.peek();
-        if (batch == null || hasUnansweredAttempt()) {
+        if (batch == null || unansweredAttempt != null) {
             return;
         }
         if (target.isClosed()) {
             state = target.isUnsupported() ? State.FAILED : State.AWAITING_ELECTION;
         } else if (target.requireReady(advanceTask) && getSendTimeMs(batch) <= getNowMs()) {
-            if (canForward.test(batch)) {
+            if (!batch.hasUnknownPosition && canForward.test(batch)) {
                 sendBatch(target, unsent.remove());
             } else {
                 state = State.FAILED;
@@ -167,6 +166,7 @@ final class ForwardingQueue {
         int timeoutMs = Math.clamp(origin.clientTimeoutMs() - ageMs, 0, MAX_COMMIT_TIMEOUT_MS);
         Attempt attempt = new Attempt(batch);
         attempts.add(attempt);
+        unansweredAttempt = attempt;
         lastProgressMs = shard.getTimeMs();
         target.sendRequest(
                 requestId -> new Append(
@@ -178,31 +178,32 @@ final class ForwardingQueue {
                         batch.identity.checksum(),
                         ageMs,
                         timeoutMs,
-                        batch.wasAppended),
+                        batch.wasAppended,
+                        batch.hasEarlierPosition),
                 batch.source.slice(batch.index, batch.length),
                 result -> handleResult(attempt, result));
     }
 
     private void handleResult(Attempt attempt, @Nullable Result result) {
-        if (attempt.isCancelled) {
+        if (finished) {
             return;
         }
         IncomingBatch batch = attempt.batch;
+        if (attempt == unansweredAttempt) {
+            unansweredAttempt = null;
+            recordPosition(batch, result);
+        }
+        if (attempt.isCancelled) {
+            advance();
+            return;
+        }
         if (result == null || result.status() == Status.LEADER_CHANGED) {
             cancelAttempts(attempt);
             state = State.AWAITING_ELECTION;
         } else if (result.status() == Status.REJECTED) {
             cancelAttempts(attempt);
             state = State.FAILED;
-        } else if (result.status() == Status.APPENDED) {
-            attempt.isAppended = true;
-            batch.wasAppended = true;
-            batch.hasReachedLeader = true;
-            RecordBatches.setPosition(batch.source, batch.index, result.leaderEpoch(), result.baseOffset());
-            if (result.logAppendTimeMs() != Decision.NO_TIMESTAMP) {
-                RecordBatches.setLogAppendTime(batch.source, batch.index, result.logAppendTimeMs());
-            }
-        } else {
+        } else if (result.status() == Status.COMPLETED) {
             CodeProbes.recordHit("replication.forwarded_batch_acknowledged");
             attempts.remove(attempt);
             batch.recordAcceptance();
@@ -213,6 +214,22 @@ final class ForwardingQueue {
             lastProgressMs = shard.getTimeMs();
         }
         advance();
+    }
+
+    /** {@code result} is the first one of an attempt, or null if the connection has closed before it. */
+    private static void recordPosition(IncomingBatch batch, @Nullable Result result) {
+        if (result == null) {
+            batch.hasUnknownPosition = true;
+        } else if (result.status() == Status.APPENDED) {
+            batch.hasEarlierPosition |= batch.wasAppended
+                    && RecordBatches.getLeaderEpoch(batch.source, batch.index) != result.leaderEpoch();
+            batch.wasAppended = true;
+            batch.hasReachedLeader = true;
+            RecordBatches.setPosition(batch.source, batch.index, result.leaderEpoch(), result.baseOffset());
+            if (result.logAppendTimeMs() != Decision.NO_TIMESTAMP) {
+                RecordBatches.setLogAppendTime(batch.source, batch.index, result.logAppendTimeMs());
+            }
+        }
     }
 
     private static long getSendTimeMs(IncomingBatch batch) {

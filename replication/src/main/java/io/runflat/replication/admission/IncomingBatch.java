@@ -44,6 +44,12 @@ final class IncomingBatch implements AppendCallback {
     /** Whether an earlier leader appended the batch, at the position in its header. */
     boolean wasAppended;
 
+    /** Whether a leader before that one has also appended the batch, at a position that is no longer recorded. */
+    boolean hasEarlierPosition;
+
+    /** Whether the batch was forwarded to a leader whose result never arrived, so that any later leader may have it. */
+    boolean hasUnknownPosition;
+
     /** Whether a leader, on this broker or another, has held or appended the batch. */
     boolean hasReachedLeader;
 
@@ -72,6 +78,7 @@ final class IncomingBatch implements AppendCallback {
             this.identity =
                     new BatchIdentity(RecordBatches.NO_PRODUCER_ID, (short) -1, -1, forwarded.request.clientChecksum());
             this.wasAppended = forwarded.request.wasAppended();
+            this.hasEarlierPosition = forwarded.request.hasEarlierPosition();
         } else {
             this.identity = BatchIdentity.readIdentity(source, index, length);
         }

@@ -64,6 +64,7 @@ public final class ForwardingMessages {
      * @param ageMs how long ago the batch reached the sender
      * @param timeoutMs how long the leader waits for the commit
      * @param wasAppended whether an earlier leader has appended it, at the epoch and offset in its header
+     * @param hasEarlierPosition whether a leader before that one has appended it too
      */
     public record Append(
             long requestId,
@@ -74,9 +75,10 @@ public final class ForwardingMessages {
             int clientChecksum,
             int ageMs,
             int timeoutMs,
-            boolean wasAppended)
+            boolean wasAppended,
+            boolean hasEarlierPosition)
             implements Message {
-        private static final int SIZE = 3 * Long.BYTES + Fields.PARTITION_ID_SIZE + 4 * Integer.BYTES + Byte.BYTES;
+        private static final int SIZE = 3 * Long.BYTES + Fields.PARTITION_ID_SIZE + 4 * Integer.BYTES + 2 * Byte.BYTES;
 
         private static Append readFrom(ByteBuf message) {
             Fields.requireBytes(message, SIZE);
@@ -89,6 +91,7 @@ public final class ForwardingMessages {
                     message.readInt(),
                     message.readInt(),
                     message.readInt(),
+                    message.readBoolean(),
                     message.readBoolean());
             int index = message.readerIndex();
             if (!RecordBatches.isValid(message, index, message.writerIndex())
@@ -109,7 +112,8 @@ public final class ForwardingMessages {
                     .writeInt(clientChecksum)
                     .writeInt(ageMs)
                     .writeInt(timeoutMs)
-                    .writeBoolean(wasAppended);
+                    .writeBoolean(wasAppended)
+                    .writeBoolean(hasEarlierPosition);
         }
     }
 
