@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
@@ -155,12 +157,16 @@ public final class CommittedMetadata {
      * two leaders may each have computed an entry with the same version.
      */
     public boolean applyEntry(Position entryPosition, byte[] bytes) {
+        return applyEntry(entryPosition, bytes, state::applyRecord);
+    }
+
+    private boolean applyEntry(Position entryPosition, byte[] bytes, Consumer<MetadataRecord> applyRecord) {
         Entry entry = resolveEntry(bytes);
         if (entry.term() != entryPosition.term() || entry.version() != version + 1) {
             return false;
         }
         WitnessState.BrokerSet previousBrokers = getRegisteredBrokers();
-        entry.records().forEach(state::applyRecord);
+        entry.records().forEach(applyRecord);
         version = entry.version();
         position = entryPosition;
         // No leader writes a second entry before the formation has committed.
@@ -199,16 +205,20 @@ public final class CommittedMetadata {
                 Math.min(version, witnesses.computeBrokerVersion(getRegisteredBrokers(), getDurableVersion)));
     }
 
-    /**
-     * Describes the log that continues {@code prefix} with {@code entries} and ends at {@code endPosition}. The prefix
-     * has no broker records, so the result has no broker IDs.
-     */
+    /** Describes the log that continues {@code prefix} with {@code entries} and ends at {@code endPosition}. */
     public static LogSummary extendSummary(
             LogSummary prefix, SequencedMap<Position, byte[]> entries, Position endPosition) {
         CommittedMetadata metadata = createForSummary();
         metadata.version = prefix.version();
         metadata.history = prefix.history();
-        entries.forEach(metadata::applyEntry);
+        Set<Integer> brokerIds = new TreeSet<>(prefix.brokerIds());
+        entries.forEach((entryPosition, bytes) -> metadata.applyEntry(entryPosition, bytes, record -> {
+            switch (record) {
+                case MetadataRecord.Broker broker -> brokerIds.add(broker.info().id());
+                case MetadataRecord.BrokerRemoval removal -> brokerIds.remove(removal.brokerId());
+                default -> metadata.state.applyRecord(record);
+            }
+        }));
         return new LogSummary(
                 prefix.version() == 0 ? metadata.state.getFormationId() : prefix.formationId(),
                 endPosition,
@@ -216,8 +226,8 @@ public final class CommittedMetadata {
                 metadata.history,
                 Math.max(prefix.committedVersion(), metadata.provenCommittedVersion),
                 Math.max(prefix.commitTerm(), endPosition.term()),
-                List.of(),
-                List.of());
+                List.copyOf(brokerIds),
+                prefix.unfencedBrokerIds());
     }
 
     private void applyOrigin(long term, Origin origin) {

@@ -64,7 +64,7 @@ final class BrokerConfirmation {
         if (summary == null) {
             return null;
         }
-        // Each entry that a running member has not applied adds at most one version.
+        // Each entry that a running member of release 0.3.0 has not applied adds at most one version.
         long summarizedIndex =
                 Math.max(summary.position().index(), member.appliedPosition().index());
         long lastVersion = summary.version() + Math.max(0, member.lastPosition().index() - summarizedIndex);

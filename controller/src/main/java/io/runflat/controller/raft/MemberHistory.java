@@ -84,6 +84,22 @@ final class MemberHistory {
         if (latest == null || endPosition.term() <= latest.position().term()) {
             return latest;
         }
+        return extendSummary(latest, log, endPosition);
+    }
+
+    /**
+     * Returns the summary for a peer's {@link StartupGate}. It includes the entries that this member has not applied,
+     * because the brokers that are registered at {@code endPosition} are the witnesses of the next version.
+     */
+    @Nullable
+    LogSummary summarizeForGate(RaftLogView log, Position endPosition) {
+        LogSummary latest = getSummary();
+        return latest == null || latest.position().equals(endPosition)
+                ? latest
+                : extendSummary(latest, log, endPosition);
+    }
+
+    private LogSummary extendSummary(LogSummary latest, RaftLogView log, Position endPosition) {
         // A leader may have truncated the recovered tail, so only the applied prefix is known to be in the log.
         LogSummary extended;
         synchronized (extensionLock) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lastPosition the last entry of the log or snapshot, durable or not
  * @param appliedPosition an entry that is known to be committed
- * @param summary from protocol version 3; it can end before {@code lastPosition} while the member runs
+ * @param summary from protocol version 3; a running member of release 0.3.0 omits its unapplied entries
  */
 record MemberStatus(
         StorageState storageState,

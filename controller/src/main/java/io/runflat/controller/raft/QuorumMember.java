@@ -284,7 +284,7 @@ final class QuorumMember {
                 division.getInfo().getCurrentTerm(),
                 endPosition,
                 Positions.fromTermIndex(stateMachine.getLastAppliedTermIndex()),
-                history.getSummary());
+                history.summarizeForGate(view, endPosition));
     }
 
     /** {@code view} is null before Ratis runs, when the recovered summary describes the whole log. */

@@ -4,20 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.runflat.common.Endpoint;
 import io.runflat.control.log.CommittedMetadata;
 import io.runflat.control.log.LogSummary;
 import io.runflat.control.log.MetadataHistory;
 import io.runflat.control.log.MetadataLog.Position;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 
-/** Each log ends with Raft's own first entry of term 5, which no summary of the controller includes. */
+/** Each compared log ends with Raft's own first entry of term 5, which no summary of the controller includes. */
 class MemberHistoryTest {
     private static final long FORMATION_ID = 7;
 
@@ -97,6 +100,22 @@ class MemberHistoryTest {
 
         assertAccepted(createSummary(1, 4));
         assertRejected(createSummary(1, 6));
+    }
+
+    /** The leader may have committed these entries, and the brokers may have witnessed later ones. */
+    @Test
+    void gateAsksTheBrokersThatUnappliedEntriesOfTheSameTermRegister() {
+        history.updateAppliedSummary(new LogSummary(
+                FORMATION_ID, new Position(1, 4), 4, MetadataHistory.EMPTY, 4, 1, List.of(1, 2, 3), List.of(3)));
+        BrokerInfo added = new BrokerInfo(4, 1, null, Map.of(), new Endpoint("broker", 1), 1, List.of(), true, false);
+        addMetadataEntry(1, 5, 5, List.of(new MetadataRecord.Broker(added, 1, List.of())));
+        assertThat(history.summarizeForGate(log, log.getEndPosition()).brokerIds())
+                .containsExactly(1, 2, 3, 4);
+
+        addMetadataEntry(1, 6, 6, List.of(new MetadataRecord.BrokerRemoval(2)));
+        LogSummary summary = history.summarizeForGate(log, log.getEndPosition());
+        assertThat(summary.brokerIds()).containsExactly(1, 3, 4);
+        assertThat(summary.version()).isEqualTo(6);
     }
 
     private void assertAccepted(LogSummary peerSummary) {
