@@ -36,6 +36,11 @@ final class FailureReporter {
         stopMember(cause, /* isRecoverable= */ true);
     }
 
+    /** Ratis keeps appending to an open segment that was deleted. The new member creates another one. */
+    void reportMissingOpenSegment() {
+        stopMember(new IOException("its open segment is missing"), /* isRecoverable= */ true);
+    }
+
     /** No new member can open files that Ratis still holds, so this is fatal after a recoverable failure too. */
     synchronized void reportShutdownFailure(IOException cause) {
         if (recoverable || !isStopping()) {

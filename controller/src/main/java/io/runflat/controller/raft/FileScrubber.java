@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  * finding                                   repair
  * a committed entry differs from Ratis's    overwrite it in its segment
  * a missing segment, or a damaged snapshot  write a snapshot after the next entry
+ * a missing open segment                    the same, and then restart the member
  * a damaged term file or identity           replace it
  * </pre>
  */
@@ -94,7 +95,11 @@ final class FileScrubber {
         }
         if (storedIndex < lastIndex) {
             logRepair("no segment has the entry at index " + (storedIndex + 1));
-            stateMachine.requestSnapshot();
+            if (segments.stream().anyMatch(segment -> segment.endIndex() >= lastIndex)) {
+                stateMachine.requestSnapshot();
+            } else {
+                stateMachine.replaceOpenSegment();
+            }
         }
     }
 

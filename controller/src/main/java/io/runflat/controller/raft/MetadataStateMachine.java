@@ -35,6 +35,7 @@ final class MetadataStateMachine extends BaseStateMachine {
     private Position deliveredPosition = Position.NONE;
     private long bytesSinceSnapshot;
     private volatile boolean snapshotRequested;
+    private volatile boolean openSegmentMissing;
     private volatile boolean paused;
 
     MetadataStateMachine(MemberDirectory directory, ListenerDispatcher dispatcher, FailureReporter failures) {
@@ -47,6 +48,11 @@ final class MetadataStateMachine extends BaseStateMachine {
     /** Causes a snapshot after the next entry. Thread-safe. */
     void requestSnapshot() {
         snapshotRequested = true;
+    }
+
+    /** Causes a snapshot after the next entry, and stops the member before it delivers another one. Thread-safe. */
+    void replaceOpenSegment() {
+        openSegmentMissing = true;
     }
 
     @Override
@@ -84,6 +90,7 @@ final class MetadataStateMachine extends BaseStateMachine {
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         bytesSinceSnapshot += payload.length;
         if (snapshotRequested
+                || openSegmentMissing
                 || bytesSinceSnapshot >= SNAPSHOT_INTERVAL_BYTES
                 || entry.getIndex() - snapshots.getCoveredPosition().index() >= SNAPSHOT_INTERVAL_ENTRIES) {
             replaceLogWithSnapshot();
@@ -183,7 +190,11 @@ final class MetadataStateMachine extends BaseStateMachine {
                 snapshotRequested = false;
                 snapshots.writeSnapshot(covered, new Snapshot(deliveredPosition, state));
                 bytesSinceSnapshot = 0;
-                var _ = getDivision().getRaftLog().purge(covered.getIndex());
+                if (openSegmentMissing) {
+                    failures.reportMissingOpenSegment();
+                } else {
+                    var _ = getDivision().getRaftLog().purge(covered.getIndex());
+                }
             }
         } catch (IOException e) {
             failures.reportFailure(e);

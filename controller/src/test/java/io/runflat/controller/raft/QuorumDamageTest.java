@@ -143,6 +143,27 @@ class QuorumDamageTest {
     }
 
     @Test
+    void entriesAfterTheReplacementOfAMissingOpenSegmentAreDurable() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 1)) {
+            quorum.startAllMembers();
+            TestMember member = quorum.commitEntries(3);
+            long term = member.getLeadership().term();
+
+            Files.delete(quorum.findFiles(1, "log_inprogress_.*").getFirst());
+
+            waitUntil("a new open segment", () -> {
+                member.appendEntry(term, "filler-" + System.nanoTime(), 100);
+                return !quorum.findFiles(1, "log_inprogress_.*").isEmpty();
+            });
+            quorum.commitEntries(3);
+            quorum.killAllMembers();
+            quorum.startAllMembers();
+            quorum.commitEntries(1);
+            quorum.assertConvergence();
+        }
+    }
+
+    @Test
     void rejectsDirectoryOfAnotherQuorumOrProcess() throws Exception {
         try (TestQuorum quorum = new TestQuorum(directory, 1)) {
             quorum.startAllMembers();
