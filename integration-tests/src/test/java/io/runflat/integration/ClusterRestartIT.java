@@ -13,15 +13,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.local.Waits;
 import io.runflat.local.cluster.LocalCluster;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -36,6 +41,10 @@ class ClusterRestartIT {
     private static final long SEED = Long.getLong("runflat.restart.seed", 1);
     private static final int RANDOM_ROUND_COUNT = Integer.getInteger("runflat.restart.rounds", 4);
     private static final String BROKER_IS_AHEAD = "for a controller with metadata version";
+    private static final Duration SHORT_RETENTION = Duration.ofSeconds(40);
+
+    /** Five times the delay after which a start-up gate opens. */
+    private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(15);
 
     enum ControllerState {
         INTACT,
@@ -137,13 +146,84 @@ class ClusterRestartIT {
             cluster.restoreDisk(1002);
             List.of(1002, 1003, 1, 2).forEach(cluster::launchNode);
             waitForLogMessage(cluster, List.of(1002, 1003), BROKER_IS_AHEAD);
-            assertThat(hasLogged(cluster, List.of(1002, 1003), "Joining the quorum"))
-                    .isFalse();
+            assertQuorumKeepsWaiting(cluster, List.of(1002, 1003, 1, 2));
 
             cluster.startAllNodes();
             new OperatorCommands(directory, cluster).waitUntilHealthy();
             earlierTopic.assertLogHasAcknowledgedValues();
             laterTopic.assertLogHasAcknowledgedValues();
+        }
+    }
+
+    /** The expiry of a topic that keeps the short retention shows that the raised retention has survived. */
+    @Test
+    void raisedRetentionAndNewTopicSurviveAnOldDiskAndARunningBrokerWithoutThem() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 3, 3))) {
+            CheckedTopic raisedTopic = new CheckedTopic(cluster, "raised");
+            CheckedTopic expiringTopic = new CheckedTopic(cluster, "expiring");
+            JavaClients allClients = new JavaClients(cluster.getBootstrapServers());
+            setRetention(allClients, "raised", SHORT_RETENTION);
+            setRetention(allClients, "expiring", SHORT_RETENTION);
+            raisedTopic.appendValues(100, 0);
+            expiringTopic.appendValues(100, 0);
+            JavaClients clients =
+                    pauseLaggingBrokers(cluster, new Outage(List.of(), List.of(STARTING, STARTING, LAGGING)));
+            saveControllerDisks(cluster);
+            List<Integer> controllerIds = listControllersWithLeaderFirst(cluster, clients);
+            int restoredId = controllerIds.get(1);
+            int laggingId = controllerIds.get(2);
+            cluster.stopNode(laggingId);
+
+            setRetention(clients, "raised", Duration.ofDays(7));
+            CheckedTopic newTopic = new CheckedTopic(clients, "new", List.of(1, 2));
+            newTopic.appendValues(100, 0);
+
+            cluster.killNodes(List.of(controllerIds.getFirst(), restoredId, 1, 2));
+            cluster.restoreDisk(restoredId);
+            cluster.resumeNode(3);
+            List<Integer> startingIds = List.of(restoredId, laggingId, 1, 2);
+            startingIds.forEach(cluster::launchNode);
+            waitForLogMessage(cluster, List.of(restoredId, laggingId), BROKER_IS_AHEAD);
+            assertQuorumKeepsWaiting(cluster, startingIds);
+
+            cluster.startNode(controllerIds.getFirst());
+            cluster.waitUntilServing(startingIds);
+            new OperatorCommands(directory, cluster).waitUntilHealthy();
+            assertThat(Waits.waitUntil(
+                            JavaClients.TIMEOUT.plus(SHORT_RETENTION),
+                            () -> clients.readTopic("expiring").isEmpty()))
+                    .as("the topic with retention.ms=%s has expired", SHORT_RETENTION.toMillis())
+                    .isTrue();
+            raisedTopic.assertLogHasAcknowledgedValues();
+            newTopic.assertLogHasAcknowledgedValues();
+        }
+    }
+
+    private static void setRetention(JavaClients clients, String topic, Duration retention) throws Exception {
+        ConfigEntry entry = new ConfigEntry("retention.ms", Long.toString(retention.toMillis()));
+        try (Admin admin = clients.createAdmin()) {
+            admin.incrementalAlterConfigs(Map.of(
+                            new ConfigResource(ConfigResource.Type.TOPIC, topic),
+                            List.of(new AlterConfigOp(entry, AlterConfigOp.OpType.SET))))
+                    .all()
+                    .get();
+        }
+    }
+
+    private static void assertQuorumKeepsWaiting(LocalCluster cluster, List<Integer> startingIds) {
+        assertThat(Waits.waitUntil(OBSERVATION_PERIOD, () -> hasLogged(cluster, startingIds, "Joining the quorum")))
+                .as("one of the nodes %s has joined the quorum", startingIds)
+                .isFalse();
+        assertThat(startingIds).as("running nodes").allMatch(cluster::isRunning);
+    }
+
+    private static List<Integer> listControllersWithLeaderFirst(LocalCluster cluster, JavaClients clients)
+            throws Exception {
+        try (Admin admin = clients.createAdmin()) {
+            int leaderId = admin.describeMetadataQuorum().quorumInfo().get().leaderId();
+            return cluster.getControllerIds().stream()
+                    .sorted(Comparator.comparing(id -> id != leaderId))
+                    .toList();
         }
     }
 
@@ -205,11 +285,7 @@ class ClusterRestartIT {
     /** Returns the IDs of the nodes that start. */
     private static List<Integer> causeOutage(LocalCluster cluster, JavaClients clients, Outage outage)
             throws Exception {
-        List<Integer> controllerIds = new ArrayList<>(cluster.getControllerIds());
-        try (Admin admin = clients.createAdmin()) {
-            int leaderId = admin.describeMetadataQuorum().quorumInfo().get().leaderId();
-            controllerIds.sort(Comparator.comparing(id -> id != leaderId));
-        }
+        List<Integer> controllerIds = listControllersWithLeaderFirst(cluster, clients);
         cluster.killNodes(controllerIds);
         List<Integer> startingIds = new ArrayList<>();
         for (int index = 0; index < 3; index++) {
@@ -255,10 +331,7 @@ class ClusterRestartIT {
             assertThat(Waits.waitUntil(JavaClients.TIMEOUT, () -> hasLogged(cluster, controllerIds, waitReason)))
                     .as("waiting %s after %s", waitReason, outage)
                     .isTrue();
-            assertThat(startingIds).as("nodes after %s", outage).allMatch(cluster::isRunning);
-            assertThat(hasLogged(cluster, controllerIds, "Joining the quorum"))
-                    .as("a controller has joined after %s", outage)
-                    .isFalse();
+            assertQuorumKeepsWaiting(cluster, startingIds);
         }
     }
 
