@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Controllers that continue from an old copy of their log, and brokers that have applied more. */
 class DivergedHistoryTest {
@@ -61,6 +62,29 @@ class DivergedHistoryTest {
         assertThat(broker.fatalErrors).singleElement().asString().contains("with entries that it lacks");
         assertThat(broker.directory.started).isFalse();
         assertThat(cluster.getController(FIRST_CONTROLLER).getStatus().role()).isEqualTo(ControllerStatus.Role.ACTIVE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "unwitnessed-version-rejects-broker", withExceptions = AssertionError.class)
+    void brokerRejoinsAfterTheLossOfAVersionThatNeverTookEffect() {
+        TestLog backup = copyLog();
+        long appliedVersion = cluster.getImage().version();
+        cluster.log.setRedundant(false);
+        List.of(1, 2).forEach(cluster::crashBroker);
+        cluster.scheduler.runForMs(1_000);
+        if (cluster.getBroker(3).lifecycle.getImage().version() != appliedVersion) {
+            throw new IllegalStateException("Broker 3 has applied a version above " + appliedVersion);
+        }
+        long lostVersion = cluster.getImage().version();
+        cluster.getBroker(3).process.crash();
+        continueFrom(backup, lostVersion);
+
+        TestBroker broker =
+                cluster.startBroker(3, cluster.getBroker(3).directory.createCopy());
+        cluster.scheduler.runForMs(20_000);
+
+        assertThat(broker.fatalErrors).isEmpty();
+        assertThat(broker.serving).isDone();
     }
 
     @Test

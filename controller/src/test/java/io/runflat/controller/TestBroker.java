@@ -9,11 +9,13 @@ import io.runflat.lifecycle.BrokerIdentity;
 import io.runflat.lifecycle.BrokerLifecycle;
 import io.runflat.lifecycle.MetadataListener;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.storage.DataDirectory;
 import io.runflat.testkit.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** A process with the production {@link BrokerLifecycle} and no replicas. The test sends their requests. */
 final class TestBroker {
@@ -48,7 +50,8 @@ final class TestBroker {
                 TestCluster.VOTERS,
                 process.createLoop("control"),
                 cluster.network.createTransport(process, endpoint),
-                List.of(directory),
+                Stream.<DataDirectory>concat(Stream.of(directory), cluster.extraDirectories.stream())
+                        .toList(),
                 cluster.unopenedDirectoryIndexes,
                 cluster.scheduler.createRandom(),
                 fatalErrors::add);

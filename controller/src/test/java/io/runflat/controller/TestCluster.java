@@ -63,6 +63,7 @@ final class TestCluster {
     long acceptedLossVersion;
     List<Integer> acceptedLossBrokerIds = List.of();
     long acceptedMetadataVersion;
+    List<TestDirectory> extraDirectories = List.of();
     List<Integer> unopenedDirectoryIndexes = List.of();
     Map<String, String> brokerTopicDefaults;
     TestLog log = new TestLog(scheduler);

@@ -3,6 +3,7 @@ package io.runflat.controller;
 import static io.runflat.controller.TestCluster.SECOND_CONTROLLER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.PartitionId;
 import io.runflat.control.log.VersionStamp;
 import io.runflat.control.protocol.AllocateProducerIdsRequest;
@@ -11,6 +12,8 @@ import io.runflat.control.protocol.UnregisterBrokerRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A decision takes effect only once a quorum that restarts with an old disk would notice its loss. */
 class WitnessTest {
@@ -91,6 +94,25 @@ class WitnessTest {
 
         stallEnd.complete(null);
         cluster.waitUntil(creation::isDone, 200);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DEGRADED", "FULL"})
+    void brokerWitnessesWithoutItsUnhealthyDirectory(DirectoryHealth health) {
+        TestDirectory stalled = cluster.createDirectory();
+        cluster.extraDirectories = List.of(stalled);
+        cluster.restartBroker(1);
+        cluster.crashBroker(2);
+        cluster.log.setRedundant(false);
+        stalled.versionWrite = new CompletableFuture<>();
+
+        var creation = cluster.sendAsync(TestCluster.createTopicRequest("topic", 1));
+        cluster.scheduler.runForMs(1_000);
+        assertThat(creation).isNotDone();
+
+        stalled.health = health;
+        cluster.waitUntil(creation::isDone, 200);
+        assertThat(cluster.getBroker(3).lifecycle.getImage().topics()).hasSize(1);
     }
 
     @Test

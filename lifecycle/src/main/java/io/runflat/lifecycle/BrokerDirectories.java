@@ -98,13 +98,24 @@ final class BrokerDirectories {
         }
     }
 
-    /** Returns the lowest of the usable directories, since any of them may be missing at the next start. */
+    /**
+     * Returns the lowest version of the healthy directories, since any of them may be missing at the next start, or
+     * without one the highest of the usable directories. A stalled or full directory thus delays no decision.
+     */
     long getDurableVersion() {
-        return getUsableDirectories().stream()
-                .mapToLong(directory -> VersionStamp.fromStoredValue(directory.getMetadataVersion())
-                        .version())
+        List<DataDirectory> usable = getUsableDirectories();
+        return usable.stream()
+                .filter(directory -> getHealth(directory) == DirectoryHealth.HEALTHY)
+                .mapToLong(BrokerDirectories::getStoredVersion)
                 .min()
-                .orElse(0);
+                .orElseGet(() -> usable.stream()
+                        .mapToLong(BrokerDirectories::getStoredVersion)
+                        .max()
+                        .orElse(0));
+    }
+
+    private static long getStoredVersion(DataDirectory directory) {
+        return VersionStamp.fromStoredValue(directory.getMetadataVersion()).version();
     }
 
     List<Integer> getKnownBrokerIds() {

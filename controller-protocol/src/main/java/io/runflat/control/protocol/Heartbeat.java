@@ -43,7 +43,7 @@ public record Heartbeat(
      * @param stamps the latest metadata that the process has received, and that each directory had at its start
      * @param acceptedVersion the stamps up to this version are accepted if their terms are too old to verify; null from
      *     release 0.3.0
-     * @param durableVersion the version that every usable directory would report after a restart; null from release
+     * @param durableVersion the version that every healthy directory would report after a restart; null from release
      *     0.3.0
      */
     public record BrokerHistory(
