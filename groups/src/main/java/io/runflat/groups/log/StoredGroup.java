@@ -17,7 +17,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -72,11 +71,6 @@ public final class StoredGroup {
 
     public boolean hasOffset(PartitionId partitionId) {
         return offsets.containsKey(partitionId);
-    }
-
-    public boolean hasCommitAt(PartitionId partitionId, LongPredicate matchesTimeMs) {
-        StoredOffset offset = offsets.get(partitionId);
-        return offset != null && matchesTimeMs.test(offset.commitTimestampMs());
     }
 
     public boolean isUnused() {
