@@ -254,3 +254,17 @@ has the same answers, and expects the longer log.
 
 The field was [removed with its rule](bug-election-restores-discarded-records.md), as were `LogSearchTest.committedRecordsWinOverAnUnacknowledgedRecordOfAHigherEpoch`, the columns for it in
 `highestLogWinsIfItsFurtherRecordsMayBeAcknowledged`, and its assertion in `RetainedLogTest`.
+
+## Cluster time
+
+A tester (a model) compared these with their predecessors by reading.
+
+| Check | Verdict |
+|---|---|
+| `RetentionClockTest` | As strict, with the same tolerance. The step sequences are now rows of `clockStepsAroundARestartChangeNothing`, which also bound the expiry from above. The deleted tests of the clocks' vote have no rule left to test |
+| `ClusterTimeTest` replaces `ClockStepTest` | Stricter: it compares every derived age with the true one every 100 ms |
+| `OffsetsTest`, `ImpairmentTest` | As strict: the limits are unchanged, and the second names each clock |
+| `FencingTest`, `BrokerStartupTest` | As strict for decisions, including an entry that changes nothing. They no longer bound the entries that only store the time |
+| `RetentionChecker` | Only a comment changed |
+| `TombstoneRetentionIT` | **Weaker than its script on a loaded machine.** If no read sees the value, the broker's start-up counts toward the 20 s, and one start-up took 12 s. The script, counting from the end of the start-up in that case, kept the tombstone for 35 of 40 s in 16 of 16 partitions |
+| `EmptiedSegmentsIT` | It has the script's 5,000 segments and memory, but a longer timeout. The script, with paced writes, got records with its third fetch |
