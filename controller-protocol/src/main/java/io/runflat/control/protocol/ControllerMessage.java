@@ -34,6 +34,7 @@ public sealed interface ControllerMessage {
         }
     }
 
+    /** Release 0.3.0 appends a further component, so none can be added while that release is supported. */
     @WireTag(4)
     record Pong() implements ControllerMessage {}
 

@@ -65,6 +65,7 @@ public record ReportPositionsRequest(
         }
     }
 
+    /** Release 0.3.0 appends a further component, so none can be added while that release is supported. */
     public record Response(ControllerError error) {}
 
     @Override
