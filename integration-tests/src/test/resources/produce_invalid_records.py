@@ -5,7 +5,9 @@ import sys
 from confluent_kafka import Producer
 
 bootstrap_servers, topic, violation, invalid_count = sys.argv[1:]
-producer = Producer({"bootstrap.servers": bootstrap_servers, "enable.idempotence": True, "linger.ms": 2_000, "batch.num.messages": 100})
+producer = Producer(
+    {"bootstrap.servers": bootstrap_servers, "enable.idempotence": True, "linger.ms": 2_000, "batch.num.messages": 100}
+)
 producer.list_topics(topic, timeout=60)
 
 

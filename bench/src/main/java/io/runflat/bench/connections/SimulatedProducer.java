@@ -30,6 +30,9 @@ final class SimulatedProducer {
     private int recordCount;
     private long lastOffset = -1;
 
+    /** The connection names the Java client, whose retries keep their timestamps. */
+    private long lastTimestampMs;
+
     SimulatedProducer(BrokerConnection connection, TopicPartition partition, byte[] value) {
         this.connection = connection;
         this.partition = partition;
@@ -59,6 +62,7 @@ final class SimulatedProducer {
     }
 
     void sendNextRecord() {
+        lastTimestampMs = System.currentTimeMillis();
         long offset = sendRecord(recordCount++);
         if (offset <= lastOffset) {
             throw new ViolationException(
@@ -81,7 +85,7 @@ final class SimulatedProducer {
                 producerId,
                 producerEpoch,
                 sequence,
-                new SimpleRecord(System.currentTimeMillis(), value));
+                new SimpleRecord(lastTimestampMs, value));
         ProduceRequestData request = new ProduceRequestData().setAcks(ALL_ACKS).setTimeoutMs(REQUEST_TIMEOUT_MS);
         request.topicData()
                 .add(new TopicProduceData()
