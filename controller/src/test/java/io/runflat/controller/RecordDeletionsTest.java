@@ -7,9 +7,13 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.DeleteRecordsRequest;
+import io.runflat.control.protocol.ElectLeadersRequest;
 import io.runflat.metadata.PartitionInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecordDeletionsTest {
     private final TestCluster cluster = new TestCluster(3);
@@ -40,6 +44,27 @@ class RecordDeletionsTest {
 
         deleteRecords(partitionId, epoch, 100);
         assertThat(getPartition().deletedPrefixes()).containsExactly(new LogPosition(epoch, 100));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 100, offsets 10 to 59", "10, 40, offsets 10 to 39", "60, 100, "})
+    void previewOfAForcedElectionNamesTheRecordsThatTheWinnerDeletes(
+            long startOffset, long endOffset, @Nullable String expectedRange) {
+        cluster.crashBroker(1);
+        deleteRecords(partitionId, getPartition().leaderEpoch(), 60);
+        List.of(2, 3).forEach(cluster::crashBroker);
+        cluster.restartBroker(1);
+        cluster.send(cluster.createReply(partitionId, 1, new LogPosition(0, endOffset), startOffset));
+        var target = new ElectLeadersRequest.Target(partitionId, getPartition().leaderEpoch());
+
+        var response = cluster.send(new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, List.of(target), true));
+
+        String message = response.results().getFirst().outcome().message();
+        if (expectedRange == null) {
+            assertThat(message).startsWith("Broker 1 has").doesNotContain("deletes");
+        } else {
+            assertThat(message).contains("broker 1 deletes its records at " + expectedRange + " without");
+        }
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Broker 3 wins a forced election, and has missed a deletion that broker 2 has applied. */
 class DiscardedLogStartTest {
@@ -68,6 +69,27 @@ class DiscardedLogStartTest {
 
         assertThat(List.of(second, third))
                 .allSatisfy(broker -> assertThat(broker.readCommitted()).isEqualTo(listValues(100, 110)));
+    }
+
+    /** Broker 1 was down since the first forced election, so it still has the records that this one discarded. */
+    @Test
+    @ExpectedToFail(value = "deletion-covers-restored-log", withExceptions = AssertionError.class)
+    void deletionSparesOtherRecordsThatASecondForcedElectionRestores() {
+        commitRange(0, 10);
+        stopThird();
+        commitRange(10, 20);
+        forceElectionOfThird();
+        commitRange(100, 105);
+        cluster.storeDeletedPrefix(new LogPosition(cluster.leaderEpoch, 15));
+        List.of(second, third).forEach(TestBroker::crash);
+        first.start();
+        cluster.minInsyncReplicas = 1;
+        cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
+        cluster.unadmittedReplicas = List.of(2, 3);
+        cluster.electLeader(1, List.of(1));
+        cluster.scheduler.runForMs(3_000);
+
+        assertThat(first.readCommitted()).isEqualTo(listValues(10, 20));
     }
 
     @Test

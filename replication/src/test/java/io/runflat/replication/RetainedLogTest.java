@@ -185,6 +185,40 @@ class RetainedLogTest {
         assertThat(cluster.getBroker(2).directory.getQuarantinedFileCount()).isZero();
     }
 
+    /**
+     * Broker 3 has led after a log search that a second acceptance from the same backup has lost. The second search is
+     * forced without it, so its epoch is not below the winner's.
+     */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, 5", "7, 1", "7, 5"})
+    void followerOfALostLogSearchCopiesTheWinner(int epochExcess, int lostRecordCount) {
+        TestBroker third = cluster.getBroker(3);
+        cluster.commitValues(1);
+        cluster.replicas.forEach(cluster::waitForCatchUp);
+        cluster.minInsyncReplicas = 1;
+        int backupEpoch = cluster.leaderEpoch;
+        cluster.leaderEpoch += epochExcess;
+        cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
+        cluster.electLeader(3, List.of(3), 3);
+        LongStream.range(30, 30 + lostRecordCount).forEach(third::append);
+        cluster.waitUntil(() -> third.getLog().getCommittedOffset() == 1 + lostRecordCount);
+        cluster.scheduler.runForMs(1_000);
+        third.crash();
+
+        cluster.leaderEpoch = backupEpoch;
+        cluster.forcedElectionEpoch = backupEpoch + 1;
+        cluster.unadmittedReplicas = List.of(2, 3);
+        cluster.electLeader(1, List.of(1), 1, 2);
+        cluster.commitValues(10, 11, 12);
+        third.start();
+        cluster.publishImage();
+        cluster.scheduler.runForMs(5_000);
+
+        assertThat(third.readCommitted()).containsExactly(1L, 10L, 11L, 12L);
+        assertThat(third.directory.getQuarantinedFileCount()).isOne();
+        assertThat(cluster.getBroker(2).directory.getQuarantinedFileCount()).isZero();
+    }
+
     @Test
     void followerWithAHigherEpochAndNoFurtherRecordsCopiesTheWinner() {
         TestBroker third = cluster.getBroker(3);

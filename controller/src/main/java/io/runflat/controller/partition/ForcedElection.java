@@ -118,7 +118,19 @@ final class ForcedElection {
                     .append(" before that position, which are lost unless another replica supplies them");
         }
         candidates.forEach(candidate -> message.append(describeDiscardedRecords(candidate, winner)));
-        return message.toString();
+        return message.append(describeMissedDeletions(winner)).toString();
+    }
+
+    /** If an earlier forced election has discarded the records of {@code winner}, the request referred to others. */
+    private String describeMissedDeletions(Candidate winner) {
+        long endOffset = partition.deletedPrefixes().stream()
+                .filter(prefix -> prefix.epoch() >= winner.position().epoch())
+                .mapToLong(prefix -> Math.min(prefix.offset(), winner.position().offset()))
+                .reduce(0, Math::max);
+        return endOffset > winner.logStartOffset()
+                ? "; broker %d deletes its records at %s without a quarantine, because it has missed a DeleteRecords request"
+                        .formatted(winner.brokerId(), new OffsetRange(winner.logStartOffset(), endOffset))
+                : "";
     }
 
     /** Without the epoch markers of both logs, only the positions show that {@code loser} has further records. */

@@ -205,18 +205,36 @@ public final class Follower {
 
     /** Precedes the leader's check of the position, and so the marker of the forced election. */
     void onLogOutline(LogOutline leaderLog) {
-        if (!replica.hasMissedForcedElection()) {
+        if (!replica.hasMissedForcedElection() && replica.isAdmitted()) {
             return;
         }
         EpochMarker conflict = log.findConflictingEpochMarker(leaderLog.markers());
         if (conflict != null) {
             LOG.warn("Two metadata histories have assigned leader epoch {} of {}", conflict.epoch(), replica);
             unsubscribe();
-            onDiverged(findCommonEpochEnd(leaderLog, conflict.epoch()));
+            discardRecords(findLocalEnd(findCommonEpochEnd(leaderLog, conflict.epoch())));
+        } else if (!replica.hasMissedForcedElection()) {
+            discardEpochsOfLostHistory(leaderLog);
         } else if (HigherStartPolicy.shouldReplaceLog(replica, leaderLog)) {
             CodeProbes.recordHit("replication.log_with_higher_start_replaced");
             unsubscribe();
             quarantineRecords(null);
+        }
+    }
+
+    /**
+     * A lost log search may have assigned epochs above that of the forced election. Such a log has missed the election
+     * if it shares only earlier epochs with the leader's.
+     */
+    private void discardEpochsOfLostHistory(LogOutline leaderLog) {
+        if (log.findEpochMarkerId(leaderEpoch) != EpochMarker.UNKNOWN_ID) {
+            return;
+        }
+        LogPosition commonEnd = findLocalEnd(findCommonEpochEnd(leaderLog, leaderEpoch));
+        if (commonEnd != null && commonEnd.epoch() < replica.getInfo().forcedElectionEpoch()) {
+            LOG.warn("A lost metadata history has assigned leader epoch {} of {}", log.getEndEpoch(), replica);
+            unsubscribe();
+            discardRecords(commonEnd);
         }
     }
 
@@ -237,17 +255,13 @@ public final class Follower {
     /** Truncates by epoch history, never by the high watermark, and lets the leader check the new log end. */
     void onDiverged(LogPosition leaderEpochEnd) {
         stream = null;
-        LogPosition target = log.getEpochHistory().findEpochEnd(leaderEpochEnd.epoch());
-        if (target != null && target.epoch() == leaderEpochEnd.epoch() && target.offset() > leaderEpochEnd.offset()) {
-            target = leaderEpochEnd;
-        }
+        LogPosition target = findLocalEnd(leaderEpochEnd);
         if (replica.hasMissedForcedElection()) {
             if (target != null && target.epoch() < leaderEpochEnd.epoch()) {
                 // The logs may diverge before the target. The leader answers this position with its end of that epoch.
                 subscribe(getPreferredKind(), new LogPosition(target.epoch(), leaderEpochEnd.offset() + 1));
             } else {
-                replica.recordCommonPrefix(target == null ? 0 : target.offset());
-                quarantineRecords(findRollbackPosition(target));
+                discardRecords(target);
             }
             return;
         }
@@ -261,6 +275,18 @@ public final class Follower {
             rejectLeader(leaderEpochEnd);
         }
         subscribe(getPreferredKind());
+    }
+
+    /** Returns the highest position of this log that is not above {@code leaderEpochEnd}, or null if there is none. */
+    private @Nullable LogPosition findLocalEnd(LogPosition leaderEpochEnd) {
+        LogPosition end = log.getEpochHistory().findEpochEnd(leaderEpochEnd.epoch());
+        return end != null && end.compareTo(leaderEpochEnd) > 0 ? leaderEpochEnd : end;
+    }
+
+    /** Discards the records from {@code commonEnd} on, or all, even if they are committed. */
+    private void discardRecords(@Nullable LogPosition commonEnd) {
+        replica.recordCommonPrefix(commonEnd == null ? 0 : commonEnd.offset());
+        quarantineRecords(findRollbackPosition(commonEnd));
     }
 
     /**

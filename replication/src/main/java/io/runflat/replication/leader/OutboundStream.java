@@ -256,8 +256,10 @@ final class OutboundStream implements ReplicationSender.Stream {
         return !closed;
     }
 
+    /** A log that is not admitted may have any epoch from a lost metadata history. */
     private boolean needsLogOutline() {
-        return sentEpoch < replica.getInfo().forcedElectionEpoch();
+        int electionEpoch = replica.getInfo().forcedElectionEpoch();
+        return sentEpoch < electionEpoch || (electionEpoch >= 0 && !replica.isPeerAdmitted(follower.brokerId));
     }
 
     /** Writes the next piece of a snapshot. Returns whether the stream can continue with the log. */
