@@ -81,11 +81,7 @@ final class SimulatedProducer {
 
     private long sendRecord(int sequence) {
         MemoryRecords batch = MemoryRecords.withIdempotentRecords(
-                Compression.NONE,
-                producerId,
-                producerEpoch,
-                sequence,
-                new SimpleRecord(lastTimestampMs, value));
+                Compression.NONE, producerId, producerEpoch, sequence, new SimpleRecord(lastTimestampMs, value));
         ProduceRequestData request = new ProduceRequestData().setAcks(ALL_ACKS).setTimeoutMs(REQUEST_TIMEOUT_MS);
         request.topicData()
                 .add(new TopicProduceData()

@@ -173,7 +173,9 @@ class ListingCoverageTest {
         assertThat(listGroups(0, 1, 2)).containsExactly(GROUP_ID);
     }
 
-    /** Broker 1 cannot tell whether broker 0's response before the move belongs to this listing or to an earlier one. */
+    /**
+     * Broker 1 cannot tell whether broker 0's response before the move belongs to this listing or to an earlier one.
+     */
     @ParameterizedTest
     @CsvSource({"false, 1", "true, 2"})
     void newCoordinatorListsItsGroupsAlthoughTheFormerOneHas(boolean isOneListing, int expectedGroupCount) {
