@@ -11,6 +11,9 @@ The next leader recognizes a forwarded batch only by its position, and `Forwardi
 | An earlier batch fails while this one is in transit, and its result was ignored | Reading | The result of a cancelled attempt records the position, and the next leader is used only after it |
 | Two leaders have appended it, and a third has only the first copy | Reading, unit test | The third leader acknowledges it at its last position, or rejects it |
 
+The first fix rejected such a batch with `NOT_LEADER_OR_FOLLOWER`, and the log on real processes was unchanged: librdkafka sent a fourth request despite `retries=0`.
+A batch that may be stored now gets `REQUEST_TIMED_OUT`.
+
 Searching the next leader's log for the batch would avoid the rejection if it is absent. That needs reads of an unbounded range, for a crash that
 the guarantees already exempt.
 

@@ -8,7 +8,7 @@ so a new, identical batch got the old offset and was not stored (`AmbiguousBatch
 
 | Choice | Reason |
 |---|---|
-| One batch per connection and partition is in transit until it is appended | A failure then leaves no gap. The limit is one batch per round trip between brokers, not measured on a slow network |
+| One batch per connection and partition is in transit until it is appended | A failure then leaves no gap. The limit is one batch per round trip between brokers, not measured on a slow network. [Pipelining](../bugs/forwarding-backlog.md) replaced it |
 | Two results per batch: its position, then its commit | After a second election, the next leader recognizes the position in its epoch history. That is no comparison of content |
 | librdkafka and unknown clients are forwarded too | Only the digest needed byte-identical retries |
 | Unknown clients only on connections from before the handover | We assumed that KafkaJS does not refresh its metadata after an idle close, so it needs a rejection on its next connection |

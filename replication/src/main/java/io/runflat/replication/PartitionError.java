@@ -11,7 +11,7 @@ public enum PartitionError {
     NOT_ENOUGH_REPLICAS,
     /** Too few replicas are in sync. The batch was appended and may commit later. */
     NOT_ENOUGH_REPLICAS_AFTER_APPEND,
-    /** The batch was appended and may commit later. */
+    /** The batch may have been appended and may commit later. */
     REQUEST_TIMED_OUT,
     /** The directory has failed, is full, or has no memory left. Nothing was appended. */
     STORAGE_ERROR,

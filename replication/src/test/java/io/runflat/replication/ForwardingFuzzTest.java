@@ -32,6 +32,7 @@ class ForwardingFuzzTest extends FuzzTest {
                         new Probe(0),
                         new Append(
                                 1,
+                                Append.NO_PREDECESSOR,
                                 TestCluster.PARTITION_ID,
                                 timeMs,
                                 Long.MAX_VALUE,
@@ -43,6 +44,7 @@ class ForwardingFuzzTest extends FuzzTest {
                                 false),
                         new Append(
                                 2,
+                                1,
                                 TestCluster.PARTITION_ID,
                                 timeMs,
                                 Long.MAX_VALUE,

@@ -129,7 +129,7 @@ class ForwardingTest {
         cluster.scheduler.runForMs(1_000);
 
         assertThat(cluster.getBroker(3).readCommitted()).containsExactly(100L, 1L);
-        assertThat(result.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(result.error).isEqualTo(PartitionError.REQUEST_TIMED_OUT);
     }
 
     /** Only broker 3 replicates the batch from broker 2, and it misses the epoch in which broker 1 appends it. */
@@ -150,7 +150,7 @@ class ForwardingTest {
         cluster.scheduler.runForMs(1_000);
 
         assertThat(lastLeader.readCommitted()).containsExactly(1L);
-        assertThat(result.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(result.error).isEqualTo(PartitionError.REQUEST_TIMED_OUT);
     }
 
     @Test
@@ -161,7 +161,7 @@ class ForwardingTest {
         leader.process.pause();
         cluster.scheduler.runForMs(1_500);
 
-        assertThat(result.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(result.error).isEqualTo(PartitionError.REQUEST_TIMED_OUT);
     }
 
     @Test
@@ -285,8 +285,10 @@ class ForwardingTest {
         leader.process.pause();
         cluster.scheduler.runForMs(5_000);
         leader.process.resume();
+        cluster.scheduler.runForMs(1_000);
 
-        assertRejectedAndStored(stale);
+        assertThat(stale.error).isEqualTo(PartitionError.REQUEST_TIMED_OUT);
+        assertThat(leader.getLog().getEndOffset()).isZero();
     }
 
     @Test
@@ -379,7 +381,7 @@ class ForwardingTest {
         cluster.electLeader(1, List.of(1, 3));
         ByteBuf secondBatch = createBatch(2);
         AppendResult second = formerLeader.appendBatch(secondBatch.copy(), CONNECTION_ID);
-        assertThat(cluster.waitForResult(first).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(cluster.waitForResult(first).error).isEqualTo(PartitionError.REQUEST_TIMED_OUT);
         assertThat(cluster.waitForResult(second).error).isEqualTo(PartitionError.EARLIER_BATCH_REJECTED);
 
         assertThat(sendBatch(formerLeader, batch).baseOffset).isEqualTo(1);
@@ -413,7 +415,7 @@ class ForwardingTest {
     @Test
     void directBatchWaitsUntilAnEarlierBacklogIsForwarded() {
         long[] values = LongStream.rangeClosed(1, 300).toArray();
-        cluster.network.setSlowdown(formerLeader.endpoint, 3_000_000, 0);
+        cluster.network.setConnectionRate(formerLeader.endpoint, 100_000);
         List<AppendResult> forwarded = forwardValues(values);
         AppendResult direct = leader.appendFromClient(301, CONNECTION_ID);
         cluster.scheduler.runForMs(600);
@@ -422,6 +424,48 @@ class ForwardingTest {
                 .isFalse();
 
         assertThat(cluster.waitForResult(direct).baseOffset).isEqualTo(300);
+    }
+
+    @Test
+    void forwardingIsNotLimitedToOneBatchPerRoundTrip() {
+        cluster.network.setSlowdown(formerLeader.endpoint, 10_000_000, 0);
+        long[] values = LongStream.range(0, 300).toArray();
+        List<AppendResult> results = forwardValues(values);
+        cluster.scheduler.runForMs(200);
+
+        assertThat(results.stream().mapToLong(result -> result.baseOffset).toArray())
+                .isEqualTo(values);
+    }
+
+    /** The leader rejects the first batch because it has stored its retry. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void successorOfARejectedBatchIsNotStored(boolean isFirstBatchHeld) {
+        sendBatch(leader, batch);
+        if (isFirstBatchHeld) {
+            cluster.electLeader(2, List.of(1, 2, 3), 1, 3);
+        }
+        formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
+        AppendResult successor = formerLeader.appendFromClient(2, CONNECTION_ID);
+        cluster.scheduler.runForMs(50);
+        cluster.publishImage();
+
+        assertRejectedAndStored(successor, 1L);
+    }
+
+    @Test
+    void successorsOfAHeldBatchAreStoredAfterIt() {
+        cluster.electLeader(3, List.of(1, 2, 3), 1, 2);
+        List<AppendResult> results = new ArrayList<>(forwardValues(1, 2, 3));
+        cluster.scheduler.runForMs(50);
+        results.addAll(forwardValues(4));
+        cluster.scheduler.runForMs(20);
+        cluster.publishImage();
+
+        assertThat(results)
+                .map(result -> cluster.waitForResult(result).baseOffset)
+                .containsExactly(0L, 1L, 2L, 3L);
+        assertThat(cluster.getBroker(3).readCommitted()).containsExactly(1L, 2L, 3L, 4L);
     }
 
     @Test

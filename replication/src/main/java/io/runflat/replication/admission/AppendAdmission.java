@@ -172,7 +172,7 @@ public final class AppendAdmission {
         if (batch.callback instanceof ForwardedAppend forwarded) {
             forwarded.reportPosition(
                     RecordBatches.getLeaderEpoch(batch.source, batch.index), baseOffset, logAppendTimeMs);
-            races.recordForwardedBatch(batch.arrivalTimeMs - forwarded.request.ageMs());
+            races.recordForwardedBatch(replica.getShard().getTimeMs() - forwarded.getAgeMs());
             tickTask.activate();
         } else if (batch.reversesRetries()) {
             races.recordDirectBatch(batch);

@@ -20,10 +20,12 @@ final class ForwardedAppend implements AppendCallback {
 
     final Append request;
     private final ForwardingService service;
+    private final ForwardedChains chains;
     private Result position;
 
-    ForwardedAppend(Append request, ForwardingService service) {
+    ForwardedAppend(Append request, ForwardingService service, ForwardedChains chains) {
         this.request = request;
+        this.chains = chains;
         this.service = service;
         this.position = new Result(request.requestId(), Status.APPENDED);
     }
@@ -39,10 +41,16 @@ final class ForwardedAppend implements AppendCallback {
                 || request.metadataVersion() < aclVersion;
     }
 
+    /** Returns how long ago the batch reached its forwarder. */
+    long getAgeMs() {
+        return service.getNowMs() - request.arrivalTimeMs();
+    }
+
     /** The batch is in the log, where it has {@code leaderEpoch} and {@code baseOffset}. */
     void reportPosition(int leaderEpoch, long baseOffset, long logAppendTimeMs) {
         position = new Result(request.requestId(), Status.APPENDED, leaderEpoch, baseOffset, logAppendTimeMs);
         service.sendMessage(position);
+        chains.recordDecision(request.requestId(), true);
     }
 
     /** The forwarder keeps the order, so each batch counts as a connection of its own. */
@@ -68,6 +76,7 @@ final class ForwardedAppend implements AppendCallback {
         } else {
             service.sendMessage(
                     new Result(requestId, service.hasEpochEnded(request) ? Status.LEADER_CHANGED : Status.REJECTED));
+            chains.recordDecision(requestId, false);
         }
     }
 }

@@ -14,10 +14,12 @@ import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.ProtocolVersions;
 import io.runflat.transport.Transport;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -33,12 +35,20 @@ final class ForwardingClient implements ConnectionListener {
     /** A peer that resumes later rejects the batches that it has not appended. */
     private static final long PROBE_TIMEOUT_MS = ForwardedAppend.VALIDITY_MS;
 
+    /** Bounds how long pipelined batches delay a probe, and the memory in which the peer holds them. */
+    private static final int MAX_UNANSWERED_BYTES = 256 << 10;
+
     private final ShardContext shard;
     private final Connection connection;
     private final Runnable closeListener;
     private final Ticker.Task tickTask;
     private final Map<Long, Consumer<@Nullable Result>> resultListeners = new LinkedHashMap<>();
     private final Set<Runnable> readyListeners = new LinkedHashSet<>();
+
+    /** The body sizes of the requests without a first result. */
+    private final Map<Long, Integer> unansweredSizes = new HashMap<>();
+
+    private long unansweredBytes;
     private long nextRequestId;
 
     /** Also true until the connection is established. */
@@ -47,6 +57,7 @@ final class ForwardingClient implements ConnectionListener {
     private long probeStartMs;
     private long peerTimeExpiryMs = Long.MIN_VALUE;
     private long peerTimeMs;
+    private long peerClockOffsetMs;
     private boolean unsupported;
     private boolean closed;
 
@@ -74,6 +85,19 @@ final class ForwardingClient implements ConnectionListener {
         return peerTimeMs;
     }
 
+    /** The result is too low by the transit time of the last response to a probe. */
+    long convertToPeerTimeMs(long monotonicTimeMs) {
+        return monotonicTimeMs + peerClockOffsetMs;
+    }
+
+    boolean canPipeline() {
+        return unansweredBytes < MAX_UNANSWERED_BYTES;
+    }
+
+    long getNextRequestId() {
+        return nextRequestId;
+    }
+
     /** Returns whether a request can be sent now. Otherwise {@code listener} runs at the next probe or the close. */
     boolean requireReady(Runnable listener) {
         probeIfNeeded();
@@ -88,6 +112,8 @@ final class ForwardingClient implements ConnectionListener {
     void sendRequest(LongFunction<Message> createRequest, ByteBuf body, Consumer<@Nullable Result> listener) {
         long requestId = nextRequestId++;
         resultListeners.put(requestId, listener);
+        unansweredSizes.put(requestId, body.readableBytes());
+        unansweredBytes += body.readableBytes();
         ByteBuf message = connection.allocateMessage(ForwardingMessages.MAX_HEADER_SIZE + body.readableBytes());
         connection.send(createRequest.apply(requestId).writeTo(message).writeBytes(body));
         tickTask.activate();
@@ -119,8 +145,10 @@ final class ForwardingClient implements ConnectionListener {
     public void onMessage(ByteBuf message) {
         switch (ForwardingMessages.readMessage(message)) {
             case Probe probe -> {
+                long nowMs = shard.getLoop().getClock().getMonotonicMs();
                 peerTimeMs = probe.timeMs();
-                peerTimeExpiryMs = shard.getLoop().getClock().getMonotonicMs() + PROBE_INTERVAL_MS;
+                peerClockOffsetMs = peerTimeMs - nowMs;
+                peerTimeExpiryMs = nowMs + PROBE_INTERVAL_MS;
                 probeOpen = false;
                 runReadyListeners();
             }
@@ -131,6 +159,7 @@ final class ForwardingClient implements ConnectionListener {
                 if (listener == null) {
                     throw new MalformedDataException(result + " belongs to no open request");
                 }
+                unansweredBytes -= Objects.requireNonNullElse(unansweredSizes.remove(result.requestId()), 0);
                 listener.accept(result);
             }
             case Message other -> throw new MalformedDataException(other + " is not a response");

@@ -18,10 +18,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Forwards the batches of one client connection and partition until they are committed. A batch is sent only once its
- * predecessor is in the leader's log, so a failure leaves no gap. After an election, the uncommitted batches go to the
- * next leader with their positions, by which it recognizes those that it has. A batch whose position is unknown is
- * rejected instead. Owned by the shard's event loop.
+ * Forwards the batches of one client connection and partition until they are committed. The leader appends a batch only
+ * after its predecessor, so a failure leaves no gap. After an election, the uncommitted batches go to the next leader
+ * with their positions, by which it recognizes those that it has. A batch whose position is unknown is rejected
+ * instead. Owned by the shard's event loop.
  */
 final class ForwardingQueue {
     /** How long a batch waits for the next leader after its connection or its leader epoch has ended. */
@@ -35,10 +35,13 @@ final class ForwardingQueue {
     /** One transmission. A batch gets a new one for each leader epoch, and the results of earlier ones are ignored. */
     private static final class Attempt {
         final IncomingBatch batch;
+        final long requestId;
+        boolean isAnswered;
         boolean isCancelled;
 
-        Attempt(IncomingBatch batch) {
+        Attempt(IncomingBatch batch, long requestId) {
             this.batch = batch;
+            this.requestId = requestId;
         }
     }
 
@@ -59,8 +62,8 @@ final class ForwardingQueue {
     private final ArrayDeque<IncomingBatch> unsent = new ArrayDeque<>();
     private @Nullable ForwardingClient client;
 
-    /** The last attempt until its first result, even if it is cancelled. The leader may have appended it. */
-    private @Nullable Attempt unansweredAttempt;
+    /** The number of attempts without a first result, even if they are cancelled. The leader may append them. */
+    private int unansweredCount;
 
     private State state = State.AWAITING_ELECTION;
     private int leaderEpoch = RejectionHistory.NO_EPOCH;
@@ -102,24 +105,31 @@ final class ForwardingQueue {
             return;
         }
         PartitionInfo info = shard.getImage().findPartition(partitionId);
-        if (info == null || shard.areReadsStopped()) {
+        boolean isAborted = info == null || shard.areReadsStopped();
+        if (info == null || isAborted) {
             cancelAttempts(attempts.peek());
             state = State.FAILED;
-        } else if (info.leaderEpoch() != leaderEpoch && unansweredAttempt == null) {
+        } else if (info.leaderEpoch() != leaderEpoch && unansweredCount == 0) {
             changeLeader(info);
         }
-        if (state == State.SENDING) {
-            sendNextBatch(Objects.requireNonNull(client));
+        boolean canSend = info != null && info.leaderEpoch() == leaderEpoch;
+        while (canSend && state == State.SENDING) {
+            canSend = sendNextBatch(Objects.requireNonNull(client));
         }
         if (state == State.AWAITING_ELECTION && shard.getTimeMs() - lastProgressMs > ELECTION_TIMEOUT_MS) {
             state = State.FAILED;
         }
-        if (attempts.isEmpty() && (unsent.isEmpty() || state == State.FAILED)) {
+        if (attempts.isEmpty() && (unansweredCount == 0 || isAborted) && (unsent.isEmpty() || state == State.FAILED)) {
             finished = true;
             emptyListener.run();
             for (IncomingBatch batch : unsent) {
                 CodeProbes.recordHit("replication.forwarding_failed");
-                batch.rejectBatch(PartitionError.NOT_LEADER_OR_FOLLOWER, RejectionHistory.NO_EPOCH);
+                // librdkafka retries NOT_LEADER_OR_FOLLOWER even with retries=0, and reports such a batch as not
+                // stored.
+                PartitionError error = batch.wasAppended || batch.hasUnknownPosition
+                        ? PartitionError.REQUEST_TIMED_OUT
+                        : PartitionError.NOT_LEADER_OR_FOLLOWER;
+                batch.rejectBatch(error, RejectionHistory.NO_EPOCH);
             }
             unsent.clear();
         }
@@ -143,20 +153,22 @@ final class ForwardingQueue {
         }
     }
 
-    private void sendNextBatch(ForwardingClient target) {
+    /** Returns whether a batch was sent. */
+    private boolean sendNextBatch(ForwardingClient target) {
         IncomingBatch batch = unsent.peek();
-        if (batch == null || unansweredAttempt != null) {
-            return;
+        if (batch == null || (unansweredCount > 0 && !target.canPipeline())) {
+            return false;
         }
         if (target.isClosed()) {
             state = target.isUnsupported() ? State.FAILED : State.AWAITING_ELECTION;
         } else if (target.requireReady(advanceTask) && getSendTimeMs(batch) <= getNowMs()) {
             if (!batch.hasUnknownPosition && canForward.test(batch)) {
                 sendBatch(target, unsent.remove());
-            } else {
-                state = State.FAILED;
+                return true;
             }
+            state = State.FAILED;
         }
+        return false;
     }
 
     private void sendBatch(ForwardingClient target, IncomingBatch batch) {
@@ -164,19 +176,23 @@ final class ForwardingQueue {
         AppendOrigin origin = Objects.requireNonNull(batch.origin);
         int ageMs = Math.clamp(getNowMs() - origin.arrivalTimeMs(), 0, Integer.MAX_VALUE);
         int timeoutMs = Math.clamp(origin.clientTimeoutMs() - ageMs, 0, MAX_COMMIT_TIMEOUT_MS);
-        Attempt attempt = new Attempt(batch);
+        Attempt previous = attempts.peekLast();
+        long predecessorId = previous == null || previous.isAnswered ? Append.NO_PREDECESSOR : previous.requestId;
+        Attempt attempt = new Attempt(batch, target.getNextRequestId());
         attempts.add(attempt);
-        unansweredAttempt = attempt;
+        unansweredCount++;
+        batch.hasUnknownPosition = true;
         lastProgressMs = shard.getTimeMs();
         target.sendRequest(
                 requestId -> new Append(
                         requestId,
+                        predecessorId,
                         partitionId,
                         target.getPeerTimeMs(),
                         origin.metadataVersion(),
                         leaderEpoch,
                         batch.identity.checksum(),
-                        ageMs,
+                        target.convertToPeerTimeMs(origin.arrivalTimeMs()),
                         timeoutMs,
                         batch.wasAppended,
                         batch.hasEarlierPosition),
@@ -189,9 +205,12 @@ final class ForwardingQueue {
             return;
         }
         IncomingBatch batch = attempt.batch;
-        if (attempt == unansweredAttempt) {
-            unansweredAttempt = null;
-            recordPosition(batch, result);
+        if (!attempt.isAnswered) {
+            attempt.isAnswered = true;
+            unansweredCount--;
+            if (result != null) {
+                recordPosition(batch, result);
+            }
         }
         if (attempt.isCancelled) {
             advance();
@@ -216,11 +235,10 @@ final class ForwardingQueue {
         advance();
     }
 
-    /** {@code result} is the first one of an attempt, or null if the connection has closed before it. */
-    private static void recordPosition(IncomingBatch batch, @Nullable Result result) {
-        if (result == null) {
-            batch.hasUnknownPosition = true;
-        } else if (result.status() == Status.APPENDED) {
+    /** {@code result} is the first one of an attempt. */
+    private static void recordPosition(IncomingBatch batch, Result result) {
+        batch.hasUnknownPosition = false;
+        if (result.status() == Status.APPENDED) {
             batch.hasEarlierPosition |= batch.wasAppended
                     && RecordBatches.getLeaderEpoch(batch.source, batch.index) != result.leaderEpoch();
             batch.wasAppended = true;

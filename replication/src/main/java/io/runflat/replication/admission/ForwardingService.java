@@ -22,12 +22,14 @@ public final class ForwardingService implements ConnectionListener {
     private final Shard shard;
     private final Connection connection;
     private final AnnouncedOrders orders;
+    private final ForwardedChains chains;
     private boolean closed;
 
     public ForwardingService(Shard shard, Connection connection, BatchForwarder forwarder) {
         this.shard = shard;
         this.connection = connection;
         this.orders = forwarder.getAnnouncer().getOrders();
+        this.chains = new ForwardedChains(shard.getLoop());
     }
 
     @Override
@@ -71,9 +73,21 @@ public final class ForwardingService implements ConnectionListener {
     }
 
     private void appendBatch(Append request, ByteBuf batch) {
-        ForwardedAppend callback = new ForwardedAppend(request, this);
+        ForwardedAppend callback = new ForwardedAppend(request, this, chains);
+        boolean mustWait = chains.isUndecided(request.predecessorId());
+        chains.addRequest(request.requestId());
+        if (mustWait) {
+            ByteBuf copy = callback.copyBatch(batch, batch.readerIndex(), batch.readableBytes());
+            chains.runAfterDecision(request.predecessorId(), () -> submitBatch(callback, copy));
+        } else {
+            submitBatch(callback, batch);
+        }
+    }
+
+    private void submitBatch(ForwardedAppend callback, ByteBuf batch) {
+        Append request = callback.request;
         Partition partition = shard.findPartition(request.partitionId());
-        if (partition == null) {
+        if (partition == null || chains.wasRejected(request.predecessorId())) {
             callback.onAppendComplete(PartitionError.NOT_LEADER_OR_FOLLOWER, -1);
         } else {
             partition.append(batch, batch.readerIndex(), batch.readableBytes(), request.timeoutMs(), callback);

@@ -47,7 +47,9 @@ final class IncomingBatch implements AppendCallback {
     /** Whether a leader before that one has also appended the batch, at a position that is no longer recorded. */
     boolean hasEarlierPosition;
 
-    /** Whether the batch was forwarded to a leader whose result never arrived, so that any later leader may have it. */
+    /**
+     * Whether the batch was forwarded to a leader whose result has not arrived, so that any later leader may have it.
+     */
     boolean hasUnknownPosition;
 
     /** Whether a leader, on this broker or another, has held or appended the batch. */

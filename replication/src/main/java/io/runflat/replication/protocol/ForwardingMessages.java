@@ -58,38 +58,43 @@ public final class ForwardingMessages {
     /**
      * One batch without a producer ID follows. The leader rejects it if the time, the epoch or the version is outdated.
      *
+     * @param predecessorId the request that must be appended first, or {@link #NO_PREDECESSOR}
      * @param leaderTimeMs from the response to a recent probe
      * @param metadataVersion the ACLs that allowed the batch are at least as new as this version
      * @param clientChecksum the batch's checksum before it got a LogAppendTime
-     * @param ageMs how long ago the batch reached the sender
+     * @param arrivalTimeMs when the batch reached the sender, by the clock of {@code leaderTimeMs}; never too late
      * @param timeoutMs how long the leader waits for the commit
      * @param wasAppended whether an earlier leader has appended it, at the epoch and offset in its header
      * @param hasEarlierPosition whether a leader before that one has appended it too
      */
     public record Append(
             long requestId,
+            long predecessorId,
             PartitionId partitionId,
             long leaderTimeMs,
             long metadataVersion,
             int leaderEpoch,
             int clientChecksum,
-            int ageMs,
+            long arrivalTimeMs,
             int timeoutMs,
             boolean wasAppended,
             boolean hasEarlierPosition)
             implements Message {
-        private static final int SIZE = 3 * Long.BYTES + Fields.PARTITION_ID_SIZE + 4 * Integer.BYTES + 2 * Byte.BYTES;
+        public static final long NO_PREDECESSOR = -1;
+
+        private static final int SIZE = 5 * Long.BYTES + Fields.PARTITION_ID_SIZE + 3 * Integer.BYTES + 2 * Byte.BYTES;
 
         private static Append readFrom(ByteBuf message) {
             Fields.requireBytes(message, SIZE);
             Append append = new Append(
+                    message.readLong(),
                     message.readLong(),
                     Fields.readPartitionId(message),
                     message.readLong(),
                     message.readLong(),
                     message.readInt(),
                     message.readInt(),
-                    message.readInt(),
+                    message.readLong(),
                     message.readInt(),
                     message.readBoolean(),
                     message.readBoolean());
@@ -105,12 +110,13 @@ public final class ForwardingMessages {
 
         @Override
         public ByteBuf writeTo(ByteBuf message) {
-            Fields.writePartitionId(message.writeByte(APPEND).writeLong(requestId), partitionId);
+            Fields.writePartitionId(
+                    message.writeByte(APPEND).writeLong(requestId).writeLong(predecessorId), partitionId);
             return message.writeLong(leaderTimeMs)
                     .writeLong(metadataVersion)
                     .writeInt(leaderEpoch)
                     .writeInt(clientChecksum)
-                    .writeInt(ageMs)
+                    .writeLong(arrivalTimeMs)
                     .writeInt(timeoutMs)
                     .writeBoolean(wasAppended)
                     .writeBoolean(hasEarlierPosition);
