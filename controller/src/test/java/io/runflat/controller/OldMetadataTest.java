@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The controllers start with metadata below cluster version 3, and one of them still runs release 0.3.0. */
 class OldMetadataTest {
@@ -62,6 +63,22 @@ class OldMetadataTest {
         cluster.reportPosition(partitionId, 3, 0, endOffset);
         cluster.scheduler.runForMs(1_000);
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(endOffset > 2 ? 3 : 2);
+    }
+
+    /** Brokers 1 and 2 have stored later metadata versions, so their disks postdate the ISR change. */
+    @Test
+    @ExpectedToFail(value = "upgrade-awaits-lost-broker", withExceptions = AssertionError.class)
+    void recoveryDoesNotWaitForAReplicaThatLeftTheIsrBeforeTheStoredMetadataVersions() {
+        TestCluster cluster = startCluster(2);
+        PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
+        cluster.crashBroker(3);
+        cluster.createPartition("first", 1, 2);
+        cluster.createPartition("second", 1, 2);
+        cluster.scheduler.runForMs(60_000);
+
+        recoverWithoutBroker3(cluster, partitionId);
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
     }
 
     private static void recoverWithoutBroker3(TestCluster cluster, PartitionId partitionId) {

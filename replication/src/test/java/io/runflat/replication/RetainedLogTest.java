@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Brokers after an accepted loss of metadata. */
 class RetainedLogTest {
@@ -347,9 +348,9 @@ class RetainedLogTest {
         assertThat(cluster.getBroker(3).readCommitted()).containsExactly(1L, 10L);
     }
 
-    /** A limit: if earlier releases wrote both logs, their markers are the same with one history and with two. */
+    /** If earlier releases wrote the logs, one history can have markers without IDs. */
     @ParameterizedTest
-    @CsvSource({"0, 10", "101, 10", "0, 30"})
+    @CsvSource({"0, 10", "101, 10"})
     void followerKeepsTheRecordsOfAMarkerWhoseIdAnEarlierReleaseMayHaveDropped(long winnerMarkerId, long value) {
         cluster.commitValues(1);
         cluster.replicas.forEach(cluster::waitForCatchUp);
@@ -361,6 +362,20 @@ class RetainedLogTest {
 
         assertThat(cluster.getBroker(3).readCommitted()).containsExactly(1L, value);
         assertThat(cluster.getBroker(3).getLog().findEpochMarkerId(1)).isEqualTo(EpochMarker.UNKNOWN_ID);
+    }
+
+    @Test
+    @ExpectedToFail(value = "old-markers-hide-divergence", withExceptions = AssertionError.class)
+    void followerDiscardsDifferentRecordsAfterAMarkerWithoutAnId() {
+        cluster.commitValues(1);
+        cluster.replicas.forEach(cluster::waitForCatchUp);
+        startLogSearch();
+        appendInEpoch1(1, EpochMarker.UNKNOWN_ID, 10);
+        appendInEpoch1(3, EpochMarker.UNKNOWN_ID, 30);
+
+        electAndAdmitThird(1);
+
+        assertThat(cluster.getBroker(3).readCommitted()).containsExactly(1L, 10L);
     }
 
     private void appendInEpoch1(int brokerId, long markerId, long value) {
