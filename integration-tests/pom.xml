@@ -98,8 +98,8 @@
         <groupId>org.apache.maven.plugins</groupId>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <!-- One test class at a time per 5 cores. -->
-          <forkCount>0.2C</forkCount>
+          <!-- One test class at a time per 8 cores. -->
+          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <runflat.launcher>${project.basedir}/../bin/runflat</runflat.launcher>
             <runflat.archive>${project.basedir}/../cli/target/runflat-${project.version}.tar.gz</runflat.archive>
