@@ -8,6 +8,8 @@ All ran on one shared 32-core machine, mostly at a load average of 60 to 130. Te
 | The same, with lint and the models | `3df2dd48` | Two failures, below |
 | Simulator seeds 1,001 to 7,000 | `0398700c` | Pass |
 | Seeds 7,001 to 11,000 | `691c6a64` | Pass. A seed took about 1.6 core-seconds, so 50,000 did not fit |
+| A recorded run of 720 s with 170 faults, by a tester | `ee0c4844` | No safety violation. A librdkafka group consumer hung for good; no stacks were taken |
+| The same for 1,630 s, with 446 faults and 1,381,455 acknowledgments | `691c6a64` | No violation. A follower reader stalled once for 52 s. It had no old or corrupt disks, compaction or forced elections, and did not check order without idempotence |
 
 Both failures came with six test classes at a time, beside six other test clusters. The class count is four again. Neither test was changed.
 
