@@ -120,7 +120,8 @@ class MetadataTest {
                 substitutes,
                 incompleteReplicas,
                 List.of(),
-                List.of());
+                List.of(),
+                /* commitRule= */ null);
     }
 
     @Test

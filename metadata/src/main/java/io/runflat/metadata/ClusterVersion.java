@@ -31,5 +31,8 @@ public final class ClusterVersion {
     /** DeleteRecords stores its offset in {@link PartitionInfo#deletedPrefixes}. */
     public static final int DELETED_PREFIXES = 4;
 
+    /** Adds the topic setting {@code commit.rule} and {@link CommitRule#QUORUM}. */
+    public static final int QUORUM_COMMIT = 4;
+
     private ClusterVersion() {}
 }

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param deletedPrefixes each deletes the records below its offset that leader epochs up to its epoch appended, and so
  *     none at an offset that a later forced election reuses. Only such an election leaves more than one; null only in
  *     metadata before cluster version 4
+ * @param commitRule null only in metadata before cluster version 4
  */
 public record PartitionInfo(
         List<Integer> replicas,
@@ -56,14 +57,19 @@ public record PartitionInfo(
         @Nullable List<Substitute> substitutes,
         @Nullable List<Integer> incompleteReplicas,
         @Nullable List<Integer> supersededReplicas,
-        @Nullable List<LogPosition> deletedPrefixes) {
+        @Nullable List<LogPosition> deletedPrefixes,
+        @Nullable CommitRule commitRule) {
     public static final int NO_BROKER = -1;
+
+    /** With a quorum of one, an election would have to wait for the failed leader. */
+    public static final int MIN_QUORUM_SIZE = 2;
 
     public PartitionInfo {
         substitutes = Objects.requireNonNullElse(substitutes, List.of());
         incompleteReplicas = Objects.requireNonNullElse(incompleteReplicas, List.of());
         supersededReplicas = Objects.requireNonNullElse(supersededReplicas, List.of());
         deletedPrefixes = Objects.requireNonNullElse(deletedPrefixes, List.of());
+        commitRule = Objects.requireNonNullElse(commitRule, CommitRule.ALL_MEMBERS);
     }
 
     /** Creates a partition without substitutes, whose replicas are complete. */
@@ -98,7 +104,23 @@ public record PartitionInfo(
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                CommitRule.ALL_MEMBERS);
+    }
+
+    @Override
+    public CommitRule commitRule() {
+        return Objects.requireNonNull(commitRule);
+    }
+
+    /** Returns whether commits and confirmations need only {@link #getRequiredCopyCount} ISR members. */
+    public boolean commitsOnQuorum() {
+        return commitRule == CommitRule.QUORUM;
+    }
+
+    /** Returns the number of durable copies that a commit needs under the current {@link #commitRule}. */
+    public int getRequiredCopyCount() {
+        return commitsOnQuorum() ? Math.max(MIN_QUORUM_SIZE, minInsyncReplicas) : minInsyncReplicas;
     }
 
     @Override
@@ -132,7 +154,8 @@ public record PartitionInfo(
                 substitutes,
                 incompleteReplicas,
                 supersededReplicas,
-                prefixes);
+                prefixes,
+                commitRule);
     }
 
     private static boolean includesPrefix(LogPosition outer, LogPosition inner) {

@@ -68,6 +68,10 @@ public record TopicConfig(
         return getValue(TopicSetting.CLEANUP_POLICY).contains("compact");
     }
 
+    public boolean allowsQuorumCommit() {
+        return getValue(TopicSetting.COMMIT_RULE).equals("quorum");
+    }
+
     public CleanupPolicy getCleanupPolicy() {
         return CleanupPolicy.parsePolicy(this);
     }

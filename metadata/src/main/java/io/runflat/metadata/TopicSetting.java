@@ -22,6 +22,13 @@ public enum TopicSetting {
             "delete",
             requirePolicies(),
             "Whether old segments are deleted, the log is compacted to the last record of each key, or both."),
+    COMMIT_RULE(
+            "commit.rule",
+            null,
+            Type.STRING,
+            "all",
+            requireChoice("the commit rule is unknown", "quorum", "all"),
+            "Whether a commit waits only for min.insync.replicas ISR members, and at least two, or also until all members have received it."),
     COMPRESSION_TYPE(
             "compression.type",
             "compression.type",

@@ -208,7 +208,8 @@ final class TestCluster implements ControllerChannel {
                 supersededReplicas != null
                         ? supersededReplicas
                         : replicas.stream().filter(id -> !isr.contains(id)).toList(),
-                deletedPrefixes);
+                deletedPrefixes,
+                /* commitRule= */ null);
         TopicInfo topic = new TopicInfo(
                 topicId, topicName, topicConfig, Collections.nCopies(partitionCount, partition), topicCreation);
         return new ClusterImage(

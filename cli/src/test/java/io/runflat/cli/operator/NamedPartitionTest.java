@@ -72,7 +72,8 @@ class NamedPartitionTest {
                 substitutes,
                 incompleteReplicas,
                 List.of(),
-                List.of());
+                List.of(),
+                /* commitRule= */ null);
         return new NamedPartition("topic", new PartitionId(new TopicId(1, 1), 0), info);
     }
 

@@ -98,7 +98,8 @@ class PausedCopiesTest {
                     substitutes,
                     admittedReplicas.stream().filter(this::isIncomplete).toList(),
                     List.of(),
-                    List.of());
+                    List.of(),
+                    /* commitRule= */ null);
         }
     }
 

@@ -36,7 +36,14 @@ public record AlterPartitionsRequest(int brokerId, long brokerEpoch, List<Propos
          * record durably and without a gap. The ISR is unchanged. Requires cluster version 2.
          */
         @WireTag(4)
-        RELEASE_REPLICAS
+        RELEASE_REPLICAS,
+        /**
+         * Ends {@link io.runflat.metadata.CommitRule#LEAVING_QUORUM}: every ISR member has received the epoch marker,
+         * each committed record and the committed log start, and {@code minInsyncReplicas} members are durable up to
+         * the high watermark. The ISR is unchanged. Requires cluster version 4.
+         */
+        @WireTag(5)
+        CONFIRM_COMMIT_RULE
     }
 
     /**

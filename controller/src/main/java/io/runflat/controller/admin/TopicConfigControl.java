@@ -87,7 +87,7 @@ public final class TopicConfigControl {
         });
     }
 
-    private static TopicConfig computeConfig(
+    private TopicConfig computeConfig(
             TopicConfig current, AlterTopicConfigsRequest.Topic alteration, BrokerDefaults defaults) {
         Map<String, String> creationDefaults = new TreeMap<>(current.getCreationDefaults());
         Map<String, String> overrides = new TreeMap<>(alteration.replaceAll() ? Map.of() : current.overrides());
@@ -107,7 +107,7 @@ public final class TopicConfigControl {
                         change.name(), change.operation() == Operation.SET ? value : editList(current, change, value));
             }
         }
-        return TopicValidation.parseConfig(overrides, creationDefaults);
+        return TopicValidation.parseConfig(writer.getState(), overrides, creationDefaults);
     }
 
     /** DescribeConfigs shows an outdated creation default as a setting of the topic, so a deletion removes it too. */

@@ -95,8 +95,8 @@ public final class TopicControl {
         }
         TopicValidation.checkNewTopic(state, topic.name());
         tombstones.checkNameIsReleased(topic.name());
-        TopicConfig requested =
-                TopicValidation.parseConfig(topic.settings(), request.defaults().settings());
+        TopicConfig requested = TopicValidation.parseConfig(
+                state, topic.settings(), request.defaults().settings());
         TopicValidation.checkCompaction(topic.name(), requested);
         TopicConfig config =
                 BrokerDefaults.collectDefaults(state).raiseRetention(requested, requested.brokerDefaults());

@@ -12,6 +12,7 @@ import io.runflat.control.protocol.AlterPartitionsRequest.Admission;
 import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.controller.validation.EpochChecks;
+import io.runflat.metadata.CommitRule;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
@@ -68,6 +69,7 @@ public final class IsrProposals {
                 yield NONE;
             }
             case RELEASE_REPLICAS -> releaseReplicas(proposal, change);
+            case CONFIRM_COMMIT_RULE -> confirmCommitRule(change);
         };
         if (error == NONE) {
             change.requireEpochIncrease();
@@ -124,6 +126,19 @@ public final class IsrProposals {
             change.setDirectoryId(admission.brokerId(), admission.directoryId());
         }
         change.setIsr(proposal.isr());
+        return NONE;
+    }
+
+    /** A higher minimum needs complete copies, so it has its own confirmation. */
+    private static ControllerError confirmCommitRule(PartitionChange change) {
+        PartitionInfo partition = change.getPrevious();
+        if (partition.commitRule() != CommitRule.LEAVING_QUORUM) {
+            return INVALID_REQUEST;
+        }
+        change.setCommitRule(CommitRule.ALL_MEMBERS);
+        if (partition.recoveryMinInsyncReplicas() == partition.minInsyncReplicas()) {
+            change.confirmMinInsyncReplicas();
+        }
         return NONE;
     }
 

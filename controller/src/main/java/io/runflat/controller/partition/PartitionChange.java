@@ -5,6 +5,7 @@ import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 
 import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
+import io.runflat.metadata.CommitRule;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ public final class PartitionChange {
     private int recoveryMinInsyncReplicas;
     private int handoverTarget;
     private List<LogPosition> deletedPrefixes;
+    private CommitRule commitRule;
     private boolean forcedElection;
     private boolean logSearchStarted;
     private boolean epochIncreaseRequired;
@@ -51,6 +53,7 @@ public final class PartitionChange {
         this.recoveryMinInsyncReplicas = previous.recoveryMinInsyncReplicas();
         this.handoverTarget = previous.handoverTarget();
         this.deletedPrefixes = previous.deletedPrefixes();
+        this.commitRule = previous.commitRule();
     }
 
     PartitionInfo getPrevious() {
@@ -232,6 +235,10 @@ public final class PartitionChange {
                 .toList();
     }
 
+    void setCommitRule(CommitRule rule) {
+        commitRule = rule;
+    }
+
     /** Makes {@code winner} the leader and the only ISR member. */
     void electCandidate(Candidate winner) {
         setDirectoryId(winner.brokerId(), winner.directoryId());
@@ -335,6 +342,7 @@ public final class PartitionChange {
                 substitutes,
                 incompleteReplicas,
                 supersededReplicas,
-                deletedPrefixes);
+                deletedPrefixes,
+                commitRule);
     }
 }

@@ -7,10 +7,12 @@ import static io.runflat.control.protocol.ControllerError.INVALID_REPLICA_ASSIGN
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.CleanupPolicy;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.TopicNames;
+import io.runflat.metadata.TopicSetting;
 import io.runflat.metadata.TopicState;
 import io.runflat.placement.ReplicaPlacer;
 import java.util.List;
@@ -49,7 +51,15 @@ public final class TopicValidation {
         }
     }
 
-    public static TopicConfig parseConfig(Map<String, String> overrides, Map<String, String> brokerDefaults) {
+    public static TopicConfig parseConfig(
+            MetadataState state, Map<String, String> overrides, Map<String, String> brokerDefaults) {
+        if (overrides.containsKey(TopicSetting.COMMIT_RULE.getName())
+                && state.getClusterVersion() < ClusterVersion.QUORUM_COMMIT) {
+            throw new RejectionException(
+                    ControllerError.INVALID_CONFIG,
+                    "commit.rule needs cluster version " + ClusterVersion.QUORUM_COMMIT + ", but the version is "
+                            + state.getClusterVersion() + "; upgrade every node first");
+        }
         try {
             return TopicConfig.create(overrides, brokerDefaults);
         } catch (IllegalArgumentException e) {
