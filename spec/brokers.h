@@ -5,7 +5,7 @@
 #define HAS_ACTIVE_LEADER \
     (OWN_LEADER != NO_BROKER && OWN_LEADER != self && IS_LEADER(OWN_LEADER) && image[OWN_LEADER].epoch == OWN_EPOCH)
 #define CAN_PROPOSE(broker) \
-    (IS_LEADER(broker) && HAS(up_to_date, broker) && proposal == 0 && pending_admission[broker] == 0)
+    (IS_LEADER(broker) && HAS(up_to_date, broker) && proposal == 0 && PENDING_REPLICAS(broker) == 0)
 
 #ifdef NO_SYNC
 #define DURABLE_PREFIX log[self]
@@ -32,21 +32,21 @@
 #define FULL_COPY_COUNT(members) COPY_COUNT(members, HIGH_WATERMARK(OWN_EPOCH))
 #endif
 
-/* ReplicaSet.computeHighWatermark. */
-#if defined(NO_RECEIVED_WAIT)
+/* ReplicaSet.computeHighWatermark. The required replicas are those that can be elected without a comparison. */
+#if defined(NO_RECEIVED_WAIT) || defined(NO_HANDOVER_WAIT)
 #define REQUIRED_REPLICAS 0
 #elif defined(NO_ISR_UNION)
 #define REQUIRED_REPLICAS image[self].isr
 #else
-#define REQUIRED_REPLICAS (image[self].isr | pending_admission[self])
+#define REQUIRED_REPLICAS (IS_QUORUM_COMMIT -> pending_handover[self] : image[self].isr | pending_admission[self])
 #endif
 /* PartitionInfo.areTargetsReady, without its restrictions on which targets may be absent. */
-#define TARGET_ISR (image[self].isr & image[self].targets)
-#define TARGETS_IN_ISR (image[self].targets != 0 && SIZE(TARGET_ISR) >= image[self].k)
+#define TARGET_ISR(broker) (image[broker].isr & image[broker].targets)
+#define TARGETS_IN_ISR(broker) (image[broker].targets != 0 && SIZE(TARGET_ISR(broker)) >= image[broker].k)
 #if defined(NO_TARGET_COMMIT_RULE) || MAX_REASSIGNMENTS == 0
-#define COUNTED_REPLICAS image[self].isr
+#define COUNTED_REPLICAS(broker) image[broker].isr
 #else
-#define COUNTED_REPLICAS (TARGETS_IN_ISR -> TARGET_ISR : image[self].isr)
+#define COUNTED_REPLICAS(broker) (TARGETS_IN_ISR(broker) -> TARGET_ISR(broker) : image[broker].isr)
 #endif
 
 /* A report arrives at once. The leader may act on it arbitrarily late, even after the follower has restarted. */
@@ -90,6 +90,7 @@ inline apply_image(source) {
     :: else
     fi;
     pending_admission[self] = 0;
+    pending_handover[self] = 0;
     copy_image(source, image[self]);
     if
     :: !HAS(source.replicas, self) ->
@@ -166,6 +167,11 @@ inline damage_disk(remainder) {
 #else
 #define HAS_RECEIVED_ENOUGH CONTAINS(REPORT(received), HIGH_WATERMARK(metadata.epoch))
 #endif
+#ifdef NO_HANDOVER_CATCH_UP
+#define IS_HANDOVER_TARGET_READY true
+#else
+#define IS_HANDOVER_TARGET_READY CONTAINS(REPORT(received), HIGH_WATERMARK(metadata.epoch))
+#endif
 #ifdef NO_ADMISSION_DURABLE
 #define HAS_SYNCED_ENOUGH CONTAINS(REPORT(durable), MARKER(metadata.epoch))
 #else
@@ -176,7 +182,7 @@ inline damage_disk(remainder) {
 #ifdef NO_TARGET_COPY_WAIT
 #define CAN_DROP_OLD_REPLICAS true
 #else
-#define CAN_DROP_OLD_REPLICAS (FULL_COPY_COUNT(TARGET_ISR) >= image[self].k)
+#define CAN_DROP_OLD_REPLICAS (FULL_COPY_COUNT(TARGET_ISR(self)) >= image[self].k)
 #endif
 #ifdef NO_K_COPY_WAIT
 #define CAN_CONFIRM_K true
@@ -205,10 +211,17 @@ inline damage_disk(remainder) {
 #endif
 #define NEXT_ENTRY LOWEST(log[OWN_LEADER] & ~log[self])
 
+/* TailJoinPolicy.canSkip: an ISR member would count as a copy of what it skips. */
+#ifdef NO_MEMBER_SKIP_CHECK
+#define CAN_SKIP (!HAS(pending_admission[OWN_LEADER], self))
+#else
+#define CAN_SKIP (!HAS(image[OWN_LEADER].isr | pending_admission[OWN_LEADER], self))
+#endif
+
 /* Follower.onSkip, up to the next record. Repeated steps reach any high watermark that the leader knows. */
 inline skip_record() {
     d_step {
-        HAS(subscribed, self) && SKIPPABLE_RECORDS != 0 ->
+        HAS(subscribed, self) && CAN_SKIP && SKIPPABLE_RECORDS != 0 ->
         i = LOWEST(SKIPPABLE_RECORDS);
         printf("broker %d skips record %d\n", self, i);
 #ifdef NO_KEPT_RANGES
@@ -259,7 +272,7 @@ end:
         report_progress()
     }
 #endif
-#ifdef NO_RECOVERY_FENCE
+#if defined(NO_RECOVERY_FENCE) || defined(NO_ELECTION_FENCE)
     :: d_step {
         IS_RECOVERING && !HAS(answered, self) ->
         printf("broker %d answers with log %d\n", self, log[self]);
@@ -337,7 +350,9 @@ end:
     :: d_step {
         !IS_RECOVERING && CAN_PROPOSE(metadata.leader) && HAS(current_reports & metadata.replicas & ~metadata.isr, self) &&
             HAS_RECEIVED_ENOUGH && HAS_SYNCED_ENOUGH && !HAS(REPLACED_MEMBERS, metadata.leader) ->
+#if defined(FULL_ISR_COMMIT) || defined(TAIL_JOIN) /* Nothing else reads it. */
         pending_admission[metadata.leader] = BIT(self);
+#endif
         proposal = ADMIT;
         printf("leader %d proposes to admit broker %d\n", metadata.leader, self);
         proposed_isr = metadata.isr & ~REPLACED_MEMBERS | BIT(self)
@@ -353,13 +368,13 @@ end:
     }
     :: d_step {
         IS_LEADER(self) && NEXT_RECORD != 0 && CONTAINS(HOLDERS(received, NEXT_RECORD), REQUIRED_REPLICAS) &&
-            COPY_COUNT(COUNTED_REPLICAS, NEXT_RECORD) >= image[self].k ->
+            COPY_COUNT(COUNTED_REPLICAS(self), NEXT_RECORD) >= image[self].k ->
         printf("leader %d commits record %d\n", self, NEXT_RECORD);
         acknowledged = acknowledged | NEXT_RECORD
     }
 #if MAX_REASSIGNMENTS > 0
     :: d_step {
-        CAN_PROPOSE(self) && TARGETS_IN_ISR && CAN_DROP_OLD_REPLICAS ->
+        CAN_PROPOSE(self) && TARGETS_IN_ISR(self) && CAN_DROP_OLD_REPLICAS ->
         proposal = COMPLETE_REASSIGNMENT
     }
 #endif
@@ -369,11 +384,21 @@ end:
         proposal = CONFIRM_K
     }
 #endif
-#ifdef UNDETECTED_ROLLBACK
+
+    /* The leader confirms that the former ISR members are superseded. */
     :: d_step {
-        CAN_PROPOSE(self) && (admitted & ~image[self].isr & ~superseded) != 0 && CAN_CONFIRM_K ->
+        TRACKS_SUPERSEDED && CAN_PROPOSE(self) && (admitted & ~image[self].isr & ~superseded) != 0 && CAN_CONFIRM_K ->
         proposal = CONFIRM_K
     }
-#endif
+
+    /* Leader.proposeHandover, to this follower. Without quorum commit, the direct election covers it. */
+    :: d_step {
+        IS_QUORUM_COMMIT && !IS_RECOVERING && CAN_ELECT && CAN_PROPOSE(metadata.leader) && HAS(metadata.isr, self) &&
+            self != metadata.leader && IS_HANDOVER_TARGET_READY ->
+        printf("leader %d proposes a handover to broker %d\n", metadata.leader, self);
+        pending_handover[metadata.leader] = BIT(self);
+        proposal = HANDOVER;
+        proposed_replica = BIT(self)
+    }
     od
 }

@@ -37,6 +37,28 @@
 #define IS_QUORUM(voters) (SIZE((voters) & intact) >= RECOVERY_QUORUM)
 #endif
 
+/* The replicas that may have one of the k copies of a record: a former ISR member counts until it is superseded. */
+#ifdef NO_FORMER_VOTERS
+#define VOTER_SET metadata.isr
+#else
+#define VOTER_SET (admitted & ~superseded)
+#endif
+
+/* Only the answers of ISR members count. The voters without a counted answer must span fewer than k slots. */
+#ifdef NO_ISR_ANSWER_CHECK
+#define COUNTED_ANSWERS (VOTER_SET & intact)
+#else
+#define COUNTED_ANSWERS metadata.isr
+#endif
+#if defined(NO_ELECTION_QUORUM)
+#define ELECTION_K (recovery_k + 1)
+#elif defined(NO_ELECTION_K)
+#define ELECTION_K metadata.k
+#else
+#define ELECTION_K recovery_k
+#endif
+#define IS_ISR_QUORUM(answers) (SLOT_COUNT(VOTER_SET & ~((answers) & COUNTED_ANSWERS)) < ELECTION_K)
+
 /* RecoveryPolicy.hasAllCopies. `voters` have answered with no higher position than the winner's. */
 #if !defined(FORCED_ELECTIONS)
 #define HAS_ALL_COPIES(voters) false
@@ -51,6 +73,13 @@
 #define CANDIDATES (intact | metadata.replicas & ~admitted)
 #else
 #define CANDIDATES intact
+#endif
+
+/* Without quorum commit, only an undetected rollback depends on superseding. Omitting it saves states. */
+#if defined(FULL_ISR_COMMIT) && !defined(UNDETECTED_ROLLBACK)
+#define TRACKS_SUPERSEDED false
+#else
+#define TRACKS_SUPERSEDED true
 #endif
 
 inline discard_proposal() {
@@ -114,6 +143,7 @@ inline set_replicas(new_replicas) {
     metadata.isr = metadata.isr & metadata.replicas;
     admitted = admitted & metadata.replicas;
     intact = intact & metadata.replicas;
+    superseded = superseded & metadata.replicas;
 #ifdef FORCED_ELECTIONS
     revoked = revoked & metadata.replicas;
 #endif
@@ -172,10 +202,9 @@ inline accept_proposal() {
 #endif
         metadata.isr = proposed_isr
     :: proposal == CONFIRM_K ->
-#ifdef UNDETECTED_ROLLBACK
-        superseded = superseded | admitted & ~metadata.isr;
-#endif
+        superseded = superseded | (TRACKS_SUPERSEDED -> admitted & ~metadata.isr : 0);
         recovery_k = metadata.k
+    :: proposal == HANDOVER -> set_leader(SIZE(proposed_replica - 1))
     :: proposal == MARK_COMPLETE ->
         complete = complete | proposed_replica;
         unrepaired = unrepaired & ~proposed_replica
@@ -240,16 +269,18 @@ inline change_k(new_k) {
     }
 }
 
+#define PENDING_REPLICAS(leader) (pending_admission[leader] | pending_handover[leader])
+
 proctype Controller() {
 end:
     do
     :: d_step { proposal != 0 -> accept_proposal() }
 
-    /* No ISR member seems available, so a recovery election starts. The ISR stays. */
+    /* The leader seems unavailable, so the replicas must report their positions. The ISR stays. */
     :: d_step { !IS_RECOVERING && CAN_ELECT -> set_leader(NO_BROKER); write_change() }
 
     /* The empty proposal that follows a refusal, or a change of the handover target. */
-    :: d_step { !IS_RECOVERING && (proposal != 0 || pending_admission[metadata.leader] != 0) -> write_change() }
+    :: d_step { !IS_RECOVERING && (proposal != 0 || PENDING_REPLICAS(metadata.leader) != 0) -> write_change() }
 
 #if MAX_K_CHANGES > 0
     :: change_k(1)
@@ -294,28 +325,57 @@ end:
 #define LOWER_VOTERS(broker) (answered & metadata.replicas & (IS_NOT_HIGHER(0, broker) | \
     IS_NOT_HIGHER(1, broker) << 1 | IS_NOT_HIGHER(2, broker) << 2 | IS_NOT_HIGHER(3, broker) << 3))
 
+#ifdef NO_HIGHEST_POSITION
+#define ISR_VOTERS(broker) answered
+#else
+#define ISR_VOTERS(broker) VOTERS(broker)
+#endif
+
+#ifdef NO_HANDOVER_PROPOSAL
+#define CAN_ELECT_DIRECTLY (!IS_QUORUM_COMMIT || !IS_RECOVERING)
+#else
+#define CAN_ELECT_DIRECTLY (!IS_QUORUM_COMMIT)
+#endif
+
+/* NO_ELECTION_FENCE disables the recovery rule, so that its counterexample uses the election within the ISR. */
+#ifdef NO_ELECTION_FENCE
+#define IS_RECOVERY_ENABLED false
+#else
+#define IS_RECOVERY_ENABLED true
+#endif
+
 #define HAS_OLD_LEADER (IS_LEADER(0) || IS_LEADER(1) || IS_LEADER(2) || IS_LEADER(BROKER_COUNT - 1))
 
 /* The controller's decisions about one broker. */
 proctype ControllerDecisions(byte broker) {
 end:
     do
-    /* LeadershipPolicy: any ISR member can lead, also one that returns during a recovery election. */
+    /* LeadershipPolicy, without quorum commit: any ISR member can lead, also during a recovery election. */
     :: d_step {
-        CAN_ELECT && HAS(metadata.isr, broker) && metadata.leader != broker ->
+        CAN_ELECT_DIRECTLY && CAN_ELECT && HAS(metadata.isr, broker) && metadata.leader != broker ->
         set_leader(broker);
         write_change()
     }
 
+    /* With quorum commit, the highest position among the answers of ISR members leads. The ISR stays. */
+    :: d_step {
+        IS_QUORUM_COMMIT && IS_RECOVERING && CAN_ELECT && HAS(answered & metadata.isr, broker) &&
+            IS_ISR_QUORUM(ISR_VOTERS(broker)) ->
+        set_leader(broker);
+        write_change()
+    }
+
+#ifndef FIXED_ISR
     :: d_step {
         !IS_RECOVERING && HAS(metadata.isr, broker) && metadata.leader != broker && SIZE(metadata.isr) > metadata.k ->
         metadata.isr = metadata.isr & ~BIT(broker);
         write_change()
     }
+#endif
 
     /* RecoveryPolicy: the highest intact position leads. */
     :: d_step {
-        IS_RECOVERING && CAN_ELECT && HAS(answered & CANDIDATES, broker) &&
+        IS_RECOVERY_ENABLED && IS_RECOVERING && CAN_ELECT && HAS(answered & CANDIDATES, broker) &&
             (IS_QUORUM(VOTERS(broker)) || HAS_ALL_COPIES(LOWER_VOTERS(broker))) ->
         admitted = admitted | BIT(broker);
         intact = intact | BIT(broker);

@@ -11,11 +11,40 @@
 #define LOSES_TO(loser, winner) (disk[loser] <= disk[winner])
 #endif
 
+/* ReplicaSet.isConfirmedBy: the followers whose responses confirm the end of the log of `broker`. */
+#ifdef NO_CONFIRMATION_QUORUM
+#define CONFIRMATION_COUNT(broker) (image[broker].k - 1)
+#else
+#define CONFIRMATION_COUNT(broker) image[broker].k
+#endif
+#ifdef NO_REASSIGNMENT_CONFIRMATION
+#define CONFIRMING_REPLICAS(broker) image[broker].isr
+#else
+#define CONFIRMING_REPLICAS(broker) COUNTED_REPLICAS(broker)
+#endif
+#ifdef NO_TARGET_CONFIRMATION
+#define REQUIRED_CONFIRMATIONS(broker) 0
+#else
+#define REQUIRED_CONFIRMATIONS(broker) \
+    (IS_QUORUM_COMMIT -> pending_handover[broker] : image[broker].isr | pending_admission[broker])
+#endif
+
 /* The invariants describe the next election, so they reach one leader and one power loss beyond the bounds. */
 inline check_invariants() {
     FOR_EACH_BROKER(i) {
-        /* P1, P2: every ISR member, and so every leader, has a position after all acknowledged records. */
-        assert(!HAS(metadata.isr, i) || CONTAINS(log[i], acknowledged));
+        /* P1, P2: the leader has a position after all acknowledged records. */
+        assert(metadata.leader != i || CONTAINS(log[i], acknowledged));
+
+        /* So has every ISR member that could win an election now. */
+        voters = 0;
+        FOR_EACH_BROKER(j) { voters = voters | (log[j] <= log[i] -> BIT(j) : 0) }
+        assert(!HAS(metadata.isr, i) || IS_QUORUM_COMMIT && !IS_ISR_QUORUM(voters) || CONTAINS(log[i], acknowledged));
+
+        /* So has every leader, deposed or not, whose followers could confirm the end of its log now. */
+        voters = 0;
+        FOR_EACH_BROKER(j) { voters = voters | (image[j].leader == i && image[j].epoch == image[i].epoch -> BIT(j) : 0) }
+        assert(!IS_LEADER(i) || SIZE(voters & CONFIRMING_REPLICAS(i)) < CONFIRMATION_COUNT(i) ||
+            !CONTAINS(voters, REQUIRED_CONFIRMATIONS(i)) || CONTAINS(log[i], acknowledged));
 
         /* P6: if all brokers lost power now, no replica could win the recovery election without them. */
         voters = 0;

@@ -31,6 +31,13 @@
 #define MAX_SUBSTITUTES 0 /* Assignments. One broker must be outside INITIAL_REPLICAS. */
 #endif
 
+/* Whether a commit needs only k ISR members. FULL_ISR_COMMIT checks the rule that waits for all of them. */
+#ifdef FULL_ISR_COMMIT
+#define IS_QUORUM_COMMIT false
+#else
+#define IS_QUORUM_COMMIT true
+#endif
+
 #include "logs.h"
 
 #define NO_BROKER BROKER_COUNT
@@ -71,7 +78,8 @@ byte absent[BROKER_COUNT];            /* The records that the position in `log` 
 byte disk_absent[BROKER_COUNT];       /* The same for `disk`. */
 #define HELD(broker) (log[broker] & ~absent[broker])
 byte subscribed;                      /* The followers with a stream from the leader in their image. */
-byte pending_admission[BROKER_COUNT]; /* By leader: the follower in its open proposal. */
+byte pending_admission[BROKER_COUNT]; /* By leader: the follower in its open admission proposal. */
+byte pending_handover[BROKER_COUNT];  /* By leader, as a set: the target of its open handover proposal. */
 
 /* ReplicaProgress, by leader and follower. It outlives the follower's process. */
 #define PAIR(leader, follower) ((leader) * BROKER_COUNT + (follower))
@@ -85,10 +93,10 @@ byte up_to_date;      /* The brokers that have applied the current partition epo
 byte current_reports; /* The followers whose last report has the current partition epoch and broker epoch. */
 
 /* The proposal in the network, until an epoch in it is outdated. It may be delivered at any time, or never. */
-mtype = { ADMIT, COMPLETE_REASSIGNMENT, CONFIRM_K, MARK_COMPLETE, RELEASE };
+mtype = { ADMIT, COMPLETE_REASSIGNMENT, CONFIRM_K, MARK_COMPLETE, RELEASE, HANDOVER };
 mtype proposal;
 byte proposed_isr;
-byte proposed_replica; /* As a set: the replica to flag as complete, or to release. */
+byte proposed_replica; /* As a set: the replica to flag as complete, to release, or to elect. */
 
 /* An outdated image in the network, and the brokers for which it is still news. */
 Image delayed_image;
