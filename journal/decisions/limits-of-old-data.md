@@ -1,6 +1,6 @@
 # Three limits of old data are costs, not equal inputs
 
-The upgrade work first listed these as protocol limits. A tester, which is a model, refuted each argument by reading. None of the fixes is built, so they are known issues.
+The upgrade work first listed these as protocol limits. A tester, which is a model, refuted each argument by reading. The first is [fixed](../bugs/markers-without-ids-hide-divergence.md); the others are known issues.
 
 | Issue | Why the histories differ | Proposed fix |
 |---|---|---|

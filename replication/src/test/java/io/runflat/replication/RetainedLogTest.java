@@ -24,12 +24,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Brokers after an accepted loss of metadata. */
 class RetainedLogTest {
@@ -365,7 +365,6 @@ class RetainedLogTest {
     }
 
     @Test
-    @ExpectedToFail(value = "old-markers-hide-divergence", withExceptions = AssertionError.class)
     void followerDiscardsDifferentRecordsAfterAMarkerWithoutAnId() {
         cluster.commitValues(1);
         cluster.replicas.forEach(cluster::waitForCatchUp);
@@ -376,6 +375,42 @@ class RetainedLogTest {
         electAndAdmitThird(1);
 
         assertThat(cluster.getBroker(3).readCommitted()).containsExactly(1L, 10L);
+    }
+
+    /** Both logs have committed an epoch without a marker ID, which is longer than one range response. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 1", "15000, 1", "19999, 1", "20000, 0"})
+    void followerKeepsOnlyTheCommittedRecordsThatMatchTheWinner(int equalRecordCount, int quarantinedFileCount) {
+        TestBroker third = cluster.getBroker(3);
+        cluster.commitValues(1);
+        cluster.replicas.forEach(cluster::waitForCatchUp);
+        startLogSearch();
+        leader.getLog().appendEpochMarker(1);
+        third.getLog().appendEpochMarker(1);
+        for (long value = 0; value < 20_000; value++) {
+            cluster.waitUntil(() -> Stream.of(leader, third)
+                    .allMatch(broker -> broker.directory.getLogStore(0).hasCapacity(TestBroker.BATCH_SIZE)));
+            commitInEpoch1(leader, value);
+            commitInEpoch1(third, value < equalRecordCount ? value : -value - 1);
+        }
+
+        electAndAdmitThird(1);
+        cluster.waitUntil(third.getLog().getRanges()::isComplete);
+
+        assertThat(third.readCommitted()).hasSize(20_001).isEqualTo(leader.readCommitted());
+        assertThat(third.fileSystem.listFiles())
+                .filteredOn(file -> file.startsWith("/data/quarantine"))
+                .hasSize(quarantinedFileCount)
+                .allMatch(
+                        file -> file.toString().endsWith("_%d_20001_1_discarded.log".formatted(1 + equalRecordCount)));
+    }
+
+    private static void commitInEpoch1(TestBroker broker, long value) {
+        PartitionLog log = broker.getLog();
+        ByteBuf batch = broker.createBatch(value, -1, -1, -1);
+        RecordBatches.setPosition(batch, 0, 1, log.getEndOffset());
+        log.appendBatch(batch, 0, TestBroker.BATCH_SIZE);
+        log.advanceCommittedOffset(log.getEndOffset());
     }
 
     private void appendInEpoch1(int brokerId, long markerId, long value) {

@@ -7,6 +7,7 @@ import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.ConnectionKind;
+import io.runflat.replication.repair.LogComparison;
 import io.runflat.replication.state.QuarantineCopy;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
@@ -24,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A replica's follower role for one leader epoch. It holds at most one stream from the leader. */
-public final class Follower {
+public final class Follower implements LogComparison.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
     private static final long RESUBSCRIBE_DELAY_MS = 40;
 
@@ -46,6 +47,11 @@ public final class Follower {
     private final Ticker.Task subscribeTask;
 
     private @Nullable InboundStream stream;
+    private @Nullable LogComparison comparison;
+
+    /** Below this offset, the records match the leader's even if their markers have no ID. */
+    private long comparedOffset;
+
     private int subscribedEpoch;
     private long subscribeTimeMs;
     private long electionDeadlineMs;
@@ -68,6 +74,9 @@ public final class Follower {
     public void stop() {
         stopped = true;
         unsubscribe();
+        if (comparison != null) {
+            comparison.close();
+        }
     }
 
     /** The leader admits a follower only on a report from the current partition epoch. */
@@ -125,6 +134,7 @@ public final class Follower {
         }
         replica.recordLeaderHighWatermark(highWatermark);
         replica.recordCommonPrefix(Long.MAX_VALUE);
+        comparedOffset = Long.MAX_VALUE;
         boolean hasEpochMarker = epoch > log.getEndEpoch();
         if (hasEpochMarker) {
             log.appendEpochMarker(epoch, source.getEpochMarkerId());
@@ -219,7 +229,57 @@ public final class Follower {
             CodeProbes.recordHit("replication.log_with_higher_start_replaced");
             unsubscribe();
             quarantineRecords(null);
+        } else {
+            compareRecordsWithoutMarkerIds(leaderLog);
         }
+    }
+
+    /** Without IDs, equal markers may be those of two leaders, to which two metadata histories assigned one epoch. */
+    private void compareRecordsWithoutMarkerIds(LogOutline leaderLog) {
+        LogPosition commonEnd = findLocalEnd(findCommonEpochEnd(leaderLog, log.getEndEpoch() + 1));
+        long startOffset = Math.max(comparedOffset, findIdentifiedEndOffset(leaderLog));
+        if (commonEnd == null || Math.max(startOffset, log.getStartOffset()) >= commonEnd.offset()) {
+            return;
+        }
+        unsubscribe();
+        BrokerInfo leader = shard.findBroker(replica.getInfo().leader());
+        if (leader == null) {
+            subscribeLater();
+            return;
+        }
+        OffsetRange range = new OffsetRange(startOffset, commonEnd.offset());
+        comparison = new LogComparison(replica, leader, receivers.getTransport(), range, this);
+        comparison.startComparison();
+    }
+
+    /** Returns this log's end of the last epoch whose marker has the same ID in both logs, or 0. */
+    private long findIdentifiedEndOffset(LogOutline leaderLog) {
+        for (EpochMarker marker : leaderLog.markers().reversed()) {
+            if (marker.id() != EpochMarker.UNKNOWN_ID && marker.id() == log.findEpochMarkerId(marker.epoch())) {
+                return Objects.requireNonNull(log.getEpochHistory().findEpochEnd(marker.epoch()))
+                        .offset();
+            }
+        }
+        return 0;
+    }
+
+    @Override
+    public void onMatch(long offset) {
+        comparison = null;
+        comparedOffset = offset;
+        subscribeLater();
+    }
+
+    @Override
+    public void onMismatch(long offset) {
+        LOG.warn(
+                "The batch of {} at offset {} differs from the leader's, although their epochs match", replica, offset);
+        comparison = null;
+        comparedOffset = offset;
+        discardRecords(
+                offset <= log.getStartOffset()
+                        ? null
+                        : new LogPosition(log.getEpochHistory().findEpochOfOffset(offset - 1), offset));
     }
 
     /**
@@ -408,7 +468,7 @@ public final class Follower {
     }
 
     private void subscribe(ConnectionKind kind, LogPosition end) {
-        if (stopped || quarantining) {
+        if (stopped || quarantining || comparison != null) {
             return;
         }
         BrokerInfo leader = shard.findBroker(replica.getInfo().leader());

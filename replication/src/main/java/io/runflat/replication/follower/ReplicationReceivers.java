@@ -22,6 +22,10 @@ public final class ReplicationReceivers {
         this.transport = transport;
     }
 
+    Transport getTransport() {
+        return transport;
+    }
+
     InboundStream subscribe(
             BrokerInfo leader, ConnectionKind kind, Follower follower, ReplicaState replica, LogPosition end) {
         int shardIndex = replica.getId().getShardIndex(leader.shardCount());
