@@ -18,5 +18,16 @@ It stops when the directory has less than two reserves free, so it never makes o
 **Not deleted.** The design wanted to drop the index verification of old segments. They are read until their rewrite, and the rewrite relies on that verification, so it stays.
 
 **Limit.** A block that is foreign before the rewrite gets valid trailers. I looked for anything else that covers those bytes. The WAL is overwritten, and the producer table has at most five checksums per producer.
-A peer's copy shows a difference, but not which side is right; a vote needs three reachable, equally compacted copies, and a read of all data on each.
-The files equal those of an intact log with the other records, so `SegmentRewriteTest` expects them to be served.
+The files equal those of an intact log with the other records, so only peers can reveal it.
+
+**The audit.** `PeerAudit` compares each batch with the peers before the rewrite. I had first rejected a vote, because it seemed to need three equally compacted copies and a read of all data on each. It needs neither.
+One equal peer confirms a batch, so the second is asked only after a difference. Compaction only removes records, so batches with equal offsets and record counts must be equal; others cast no vote.
+
+| Option | Result |
+|---|---|
+| Exchange digests | Less traffic, but a new message, and no comparison with a peer on 0.3.0 |
+| Mark the range as corrupt and let the repair run | The next recheck finds the block intact and clears the mark |
+| Read the peer's batches with the request that compaction uses, and replace the one batch (chosen) | No new message. The old data crosses the network once |
+| Delay reads of old segments until their audit | Closes the remaining window, but a replay after the upgrade would wait for days, or for a peer that is down. Not built; the window is a known issue |
+
+The audit is tested on the simulated disk, with a valid foreign batch. It was not run against a real misdirected write.

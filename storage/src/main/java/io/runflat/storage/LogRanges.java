@@ -109,6 +109,12 @@ public interface LogRanges {
                 .orElse(0);
     }
 
+    /** Segments without trailers are not rewritten until this is set. */
+    void setAuditor(RangeAuditor auditor);
+
+    @Nullable
+    RangeAuditor getAuditor();
+
     /** Whether a crash could undo a replacement. */
     boolean hasUndurableReplacement();
 

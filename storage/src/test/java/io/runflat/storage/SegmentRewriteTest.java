@@ -15,9 +15,12 @@ import io.runflat.storage.file.FormatVersion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +109,33 @@ final class SegmentRewriteTest {
                 .isEqualTo(FormatVersion.CURRENT);
 
         storage.repairRange(log, createBatches(corrupt.startOffset(), corrupt.endOffset(), 200));
+        assertLogsAreWhole(storage);
+    }
+
+    @Test
+    void waitsForTheAuditAndKeepsItsReplacement() throws IOException {
+        SimulatedStorage storage = createStorageWithForeignBlock().startDirectory();
+        PartitionLog log = storage.findLog(2);
+        Path oldSegment = findSegment(storage, 2, 0);
+        Queue<Consumer<Boolean>> callbacks = new ArrayDeque<>();
+        RangeAuditor acceptingAuditor = log.getRanges().getAuditor();
+        log.getRanges().setAuditor((range, callback) -> {
+            if (range.containsOffset(FIRST_OFFSET_OF_SECOND_BLOCK)) {
+                callbacks.add(callback);
+            } else {
+                acceptingAuditor.auditRange(range, callback);
+            }
+        });
+
+        storage.scheduler.runUntil(() -> !callbacks.isEmpty(), SCRUB_MS);
+        callbacks.remove().accept(false);
+        storage.scheduler.runUntil(() -> !callbacks.isEmpty(), SCRUB_MS);
+        assertThat(storage.listFiles(".log")).contains(oldSegment);
+        storage.repairRange(log, createBatches(FIRST_OFFSET_OF_SECOND_BLOCK, 50, 200));
+        callbacks.remove().accept(true);
+        storage.scheduler.runForMs(SCRUB_MS);
+
+        assertOnlyTheLostRangeRemainsOld(storage);
         assertLogsAreWhole(storage);
     }
 

@@ -84,6 +84,12 @@ final class SimulatedStorage {
     SimulatedStorage startDirectory() {
         openDirectory();
         scheduler.runUntilComplete(directory.start(FORMATION_ID));
+        for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+            SimulatedEventLoop loop = shardLoops.get(shardIndex);
+            for (PartitionLog log : directory.getLogStore(shardIndex).getLogs()) {
+                log.getRanges().setAuditor((_, callback) -> loop.execute(() -> callback.accept(true)));
+            }
+        }
         return this;
     }
 

@@ -20,6 +20,11 @@ public final class RangeFetcher {
     private final LogStartPoll logStartPoll;
 
     public RangeFetcher(ReplicaState replica, RangeFetchScheduler scheduler) {
+        replica.getLog()
+                .getRanges()
+                .setAuditor(
+                        (range, callback) -> new PeerAudit(replica, scheduler.transport, range.endOffset(), callback)
+                                .auditFrom(range.startOffset()));
         this.readerPlan = new ReaderPlan(replica.getLog());
         this.logStartPoll = new LogStartPoll(
                 replica, scheduler.logStartPolls, new RangePeers(replica, scheduler.transport, REPAIR_TIMEOUT_MS));

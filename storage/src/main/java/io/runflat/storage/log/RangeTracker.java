@@ -11,6 +11,7 @@ import io.runflat.storage.LogConfig;
 import io.runflat.storage.LogRanges;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
+import io.runflat.storage.RangeAuditor;
 import io.runflat.storage.RangeData;
 import io.runflat.storage.RangeEncoding;
 import io.runflat.storage.RangeWriter;
@@ -42,6 +43,7 @@ final class RangeTracker implements LogRanges {
     private final Queue<Long> undurableAbsentOffsets = new ArrayDeque<>(0);
 
     private long requiredCleanOffset;
+    private @Nullable RangeAuditor auditor;
 
     RangeTracker(JournaledLog log, DamageTracker damage, ColdLogReader coldReader) {
         this.log = log;
@@ -51,6 +53,16 @@ final class RangeTracker implements LogRanges {
         this.reader = new RangeReader(log, damage);
         this.purgeGuard = new PurgeGuard(log);
         this.extentSizes = new PartialExtentSizes(log, this);
+    }
+
+    @Override
+    public void setAuditor(RangeAuditor auditor) {
+        this.auditor = auditor;
+    }
+
+    @Override
+    public @Nullable RangeAuditor getAuditor() {
+        return auditor;
     }
 
     @Override

@@ -31,6 +31,7 @@ final class Scrubber {
     private final Collection<WalBackedLog> logs;
     private final DirectoryIoStatus status;
     private final ScrubPacer pacer;
+    private final SegmentRewriter rewriter;
     private final SequencedSet<WalBackedLog> remainingLogs = new LinkedHashSet<>();
     /** Logs that this pass resumed in the middle. It visits them again, since their start predates the restart. */
     private final Set<WalBackedLog> resumedLogs = new HashSet<>();
@@ -49,6 +50,7 @@ final class Scrubber {
         this.logs = logs;
         this.status = shard.services.context().status();
         this.pacer = new ScrubPacer(shard, logs);
+        this.rewriter = new SegmentRewriter(shard, pacer);
         this.lastPassEndMs = shard.getTickTimeMs();
     }
 
@@ -100,9 +102,13 @@ final class Scrubber {
     }
 
     private void startStep() {
-        while (passRunning && !stepRunning && !status.isStopped() && status.getHealth() == DirectoryHealth.HEALTHY) {
+        while (!stepRunning && !status.isStopped() && status.getHealth() == DirectoryHealth.HEALTHY) {
             if (scan != null) {
                 scan.startStep();
+            } else if (rewriter.startStep(this::completeStep)) {
+                stepRunning = true;
+            } else if (!passRunning) {
+                return;
             } else if (!remainingLogs.isEmpty()) {
                 scan = new LogScan(remainingLogs.removeFirst());
             } else {
@@ -114,6 +120,11 @@ final class Scrubber {
         }
     }
 
+    private void completeStep() {
+        stepRunning = false;
+        startStep();
+    }
+
     /** Covers the segments that the log had at the start, so that it ends however fast the log grows. */
     private final class LogScan {
         private final WalBackedLog log;
@@ -123,7 +134,6 @@ final class Scrubber {
         private @Nullable Extent currentExtent;
         private @Nullable IndexEntry cursor;
         private boolean rebuildsIndex;
-        private long rewriteOffset;
 
         LogScan(WalBackedLog log) {
             this.log = log;
@@ -135,7 +145,7 @@ final class Scrubber {
             long offset = Math.max(integrity.scrubOffset, log.state.getFirstBatchOffset());
             Extent extent = log.core.isClosed() ? null : log.state.extents.findNextHeldExtent(offset);
             if (extent == null || Math.max(offset, extent.startOffset()) >= endOffset) {
-                rewriteOrFinish();
+                finishScan();
                 return;
             }
             if (currentExtent == null
@@ -165,10 +175,7 @@ final class Scrubber {
                     .requestOperation(
                             WorkClass.SCRUB,
                             readBytes,
-                            () -> shard.loop.scheduleNanos(delayNanos, () -> {
-                                stepRunning = false;
-                                Scrubber.this.startStep();
-                            }));
+                            () -> shard.loop.scheduleNanos(delayNanos, Scrubber.this::completeStep));
         }
 
         private void advanceCursor(Extent extent, ReadResult.Verified verified) {
@@ -185,24 +192,10 @@ final class Scrubber {
             }
         }
 
-        /** Follows the verification, which has found the damage that a rewrite must leave out. */
-        private void rewriteOrFinish() {
-            SegmentRewrite rewrite = SegmentRewrite.findNext(log, pacer, rewriteOffset);
-            if (rewrite == null) {
-                finishScan();
-                return;
-            }
-            rewriteOffset = rewrite.getEndOffset();
-            stepRunning = true;
-            rewrite.start(() -> {
-                stepRunning = false;
-                Scrubber.this.startStep();
-            });
-        }
-
         /** A log without segments causes no WAL entry. */
         private void finishScan() {
             scan = null;
+            rewriter.addLog(log);
             if (resumedLogs.remove(log)) {
                 remainingLogs.addLast(log);
             }

@@ -30,17 +30,18 @@ final class SegmentRewrite {
         this.range = range;
     }
 
-    /** Returns the rewrite of the first committed, undamaged offsets from {@code minOffset} that lack trailers. */
-    static @Nullable SegmentRewrite findNext(WalBackedLog log, ScrubPacer pacer, long minOffset) {
+    /** Returns the rewrite of the first committed, undamaged offsets between the limits that lack trailers. */
+    static @Nullable SegmentRewrite findNext(WalBackedLog log, ScrubPacer pacer, long minOffset, long maxOffset) {
         if (log.core.isClosed()) {
             return null;
         }
         long firstOffset = Math.max(minOffset, log.getStartOffset());
-        for (Extent extent : log.state.extents.listExtents(firstOffset, log.getCommittedOffset())) {
+        long limitOffset = Math.min(maxOffset, log.getCommittedOffset());
+        for (Extent extent : log.state.extents.listExtents(firstOffset, limitOffset)) {
             if (extent.isHeld() && !extent.segment().hasTrailers()) {
                 OffsetRange range =
                         findUndamagedRange(log.state.integrity, Math.max(firstOffset, extent.startOffset()));
-                long endOffset = Math.min(range.endOffset(), Math.min(extent.endOffset(), log.getCommittedOffset()));
+                long endOffset = Math.min(range.endOffset(), Math.min(extent.endOffset(), limitOffset));
                 if (range.startOffset() < endOffset) {
                     return new SegmentRewrite(log, pacer, extent, new OffsetRange(range.startOffset(), endOffset));
                 }
@@ -64,8 +65,8 @@ final class SegmentRewrite {
         return new OffsetRange(startOffset, endOffset);
     }
 
-    long getEndOffset() {
-        return range.endOffset();
+    OffsetRange getRange() {
+        return range;
     }
 
     /** {@code onFinished} runs in a later task, unless the directory fails. */
@@ -109,7 +110,7 @@ final class SegmentRewrite {
     }
 
     /** The copy must not fill the directory, nor hold space while the scrub pauses. */
-    private boolean canContinue() {
+    boolean canContinue() {
         var status = shard.services.context().status();
         return log.core.containsExtent(source)
                 && status.getHealth() == DirectoryHealth.HEALTHY
