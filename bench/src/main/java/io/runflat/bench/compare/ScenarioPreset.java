@@ -65,6 +65,14 @@ public enum ScenarioPreset {
             55,
             "--fault=kill,node=3,at=2s,for=23s,label=first crash",
             "--fault=kill,node=4,at=12s,for=13s,label=second crash"),
+    LONG_PAUSES(30, "--fault=long-pauses,node=1,at=2s,for=20s"),
+    JITTER(35, "--fault=jitter,node=brokers,at=2s,for=30s"),
+    RACK_KILL(
+            80,
+            "--fault=kill,node=rack-1,at=2s,for=40s,label=rack down",
+            "--fault=kill,node=active-controller,at=2s,for=40s,label=controller down",
+            "--fault=stall,node=2,at=15s,for=2s,every=9s,count=3,label=stall with a rack down"),
+    RACK_PAUSE(80, "--fault=pause,node=rack-1,at=2s,for=40s,label=silent rack"),
     REPLAY(30, createReplay("1MiB")),
     REPLAY_64K(30, createReplay("64KiB")),
     REPLAY_4K(30, createReplay("4KiB"));

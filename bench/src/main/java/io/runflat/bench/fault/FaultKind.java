@@ -13,6 +13,10 @@ public enum FaultKind {
     SLOW_CPU(false),
     /** Pauses the process for 100 to 200 ms, about twice a second. */
     SHORT_PAUSES(false),
+    /** Pauses the process for 140 to 410 ms, every 2 s. */
+    LONG_PAUSES(false),
+    /** Pauses each process independently for 5 to 100 ms, for a tenth of the time. */
+    JITTER(false),
     WIPE(false),
     /** Copies the data directory, lets the node run on for the fault's length, and restores the copy. */
     OLD_DISK(false),
@@ -56,7 +60,7 @@ public enum FaultKind {
 
     /** The other kinds are drawn only if {@code --fault-kinds} names them. */
     boolean isDrawnByDefault() {
-        return !isCorruption() && this != SLOW_CPU && this != SHORT_PAUSES;
+        return !isCorruption() && this != SLOW_CPU && this != SHORT_PAUSES && this != LONG_PAUSES && this != JITTER;
     }
 
     private boolean isCorruption() {

@@ -14,9 +14,9 @@ public final class FaultOptions {
             converter = TimeWindow.Converter.class,
             description = {
                 "KIND,node=NODES,at=TIME[,for=TIME][,every=TIME][,count=N][,rate=SIZE|N%%][,label=TEXT]",
-                "KIND: kill, stop, pause, slow-cpu, short-pauses, wipe, old-disk, stall, stall-all, throttle, io-error, full,"
+                "KIND: kill, stop, pause, slow-cpu, short-pauses, long-pauses, jitter, wipe, old-disk, stall, stall-all, throttle, io-error, full,"
                         + " power-loss, cold-cache, corrupt-wal, corrupt-checkpoint, corrupt-segments.",
-                "NODES: IDs joined by + (brokers from 1, controllers from 1001), brokers, controllers, active-controller or all."
+                "NODES: IDs joined by + (brokers from 1, controllers from 1001), rack-N, brokers, controllers, active-controller or all."
             })
     List<TimeWindow> scriptedFaults = new ArrayList<>();
 
@@ -28,7 +28,7 @@ public final class FaultOptions {
             paramLabel = "KIND",
             split = ",",
             description =
-                    "The kinds to draw from (default: all that the disks support, except slow-cpu, short-pauses and corrupt-*).")
+                    "The kinds to draw from (default: all that the disks support, except repeated pauses and corrupt-*).")
     List<String> randomKinds = new ArrayList<>();
 
     public boolean hasFaults() {

@@ -130,9 +130,16 @@ public final class LocalClusterControl extends LocalClusterMonitor {
             case "brokers" -> cluster.getBrokerIds().stream();
             case "controllers" -> cluster.getControllerIds().stream();
             default -> {
+                List<Integer> rackBrokerIds = cluster.getBrokerIds().stream()
+                        .filter(brokerId -> name.equals(cluster.findRack(brokerId)))
+                        .toList();
+                if (!rackBrokerIds.isEmpty()) {
+                    yield rackBrokerIds.stream();
+                }
                 if (!name.matches("\\d{1,9}")) {
                     throw new CommandException(
-                            "node= must be IDs, brokers, controllers, active-controller or all, but is '" + name + "'");
+                            "node= must be IDs, a rack of --racks, brokers, controllers, active-controller or all, but is '"
+                                    + name + "'");
                 }
                 yield Stream.of(cluster.getNode(Integer.parseInt(name)).id());
             }

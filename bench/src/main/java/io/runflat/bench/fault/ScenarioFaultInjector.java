@@ -4,7 +4,6 @@ import io.runflat.local.Tasks;
 import io.runflat.local.Waits;
 import io.runflat.local.cluster.LocalCluster;
 import io.runflat.workload.latency.FaultWindow;
-import io.runflat.workload.latency.RunClock;
 import io.runflat.workload.load.ClusterControl.FaultContext;
 import java.util.List;
 import java.util.Map;
@@ -15,15 +14,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /** Applies faults and ends them. Thread-safe; a fault waits for an earlier one on the same node to end. */
 final class ScenarioFaultInjector {
-    private static final long SLOW_CPU_PERIOD_MS = 100;
-    private static final List<Integer> SLOW_CPU_PAUSES_MS = List.of(80);
-    private static final long SHORT_PAUSE_PERIOD_MS = 650;
-    private static final List<Integer> SHORT_PAUSES_MS = List.of(100, 200, 125, 175, 150);
-
     private final LocalCluster cluster;
     private final DiskFaults disks;
     private final FileCorrupter corrupter;
@@ -86,7 +79,7 @@ final class ScenarioFaultInjector {
             case KILL, WIPE -> cluster.killNodes(nodeIds);
             case STOP -> nodeIds.forEach(cluster::stopNode);
             case PAUSE -> nodeIds.forEach(cluster::pauseNode);
-            case SLOW_CPU, SHORT_PAUSES -> {}
+            case SLOW_CPU, SHORT_PAUSES, LONG_PAUSES, JITTER -> {}
             case OLD_DISK -> {
                 cluster.killNodes(nodeIds);
                 nodeIds.forEach(cluster::saveDisk);
@@ -104,24 +97,26 @@ final class ScenarioFaultInjector {
     private void sustainFault(Fault fault) {
         switch (fault.kind()) {
             case COLD_CACHE -> {}
-            case SLOW_CPU -> repeatPauses(fault, SLOW_CPU_PERIOD_MS, SLOW_CPU_PAUSES_MS);
-            case SHORT_PAUSES -> repeatPauses(fault, SHORT_PAUSE_PERIOD_MS, SHORT_PAUSES_MS);
+            case SLOW_CPU, SHORT_PAUSES, LONG_PAUSES, JITTER -> repeatPauses(fault);
             default -> Waits.sleepFor(fault.length());
         }
     }
 
-    /** Starts a pause every {@code periodMs}, and cycles through {@code pausesMs} for its length. */
-    private void repeatPauses(Fault fault, long periodMs, List<Integer> pausesMs) {
-        RunClock clock = context.clock();
-        long startNs = clock.getNowNs();
-        long lengthMs = fault.length().toMillis();
-        LongConsumer sleepUntilMs =
-                elapsedMs -> clock.sleepUntil(startNs + TimeUnit.MILLISECONDS.toNanos(Math.min(elapsedMs, lengthMs)));
-        for (int index = 0; index * periodMs < lengthMs; index++) {
-            fault.nodeIds().forEach(cluster::pauseNode);
-            sleepUntilMs.accept(index * periodMs + pausesMs.get(index % pausesMs.size()));
-            fault.nodeIds().forEach(cluster::resumeNode);
-            sleepUntilMs.accept((index + 1) * periodMs);
+    private void repeatPauses(Fault fault) {
+        long startNs = context.clock().getNowNs();
+        List<? extends Future<?>> tasks = fault.nodeIds().stream()
+                .map(nodeId -> Tasks.startTask("pauses-" + nodeId, () -> repeatPauses(fault, nodeId, startNs)))
+                .toList();
+        tasks.forEach(Tasks::joinTask);
+        context.clock().sleepUntil(startNs + fault.length().toNanos());
+    }
+
+    private void repeatPauses(Fault fault, int nodeId, long startNs) {
+        for (PauseSchedule.Pause pause : PauseSchedule.listPauses(fault.kind(), nodeId, fault.length())) {
+            context.clock().sleepUntil(startNs + TimeUnit.MILLISECONDS.toNanos(pause.startMs()));
+            cluster.pauseNode(nodeId);
+            context.clock().sleepUntil(startNs + TimeUnit.MILLISECONDS.toNanos(pause.endMs()));
+            cluster.resumeNode(nodeId);
         }
     }
 
@@ -129,7 +124,7 @@ final class ScenarioFaultInjector {
         List<Integer> nodeIds = fault.nodeIds();
         switch (fault.kind()) {
             case KILL, STOP -> cluster.startNodes(nodeIds);
-            case PAUSE, SLOW_CPU, SHORT_PAUSES -> nodeIds.forEach(cluster::resumeNode);
+            case PAUSE, SLOW_CPU, SHORT_PAUSES, LONG_PAUSES, JITTER -> nodeIds.forEach(cluster::resumeNode);
             case WIPE -> {
                 nodeIds.forEach(cluster::wipeDisk);
                 cluster.startNodes(nodeIds);

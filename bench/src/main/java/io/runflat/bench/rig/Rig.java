@@ -51,6 +51,7 @@ public final class Rig {
             RigOptions options, NodeLauncher launcher, FaultScenario scenario, ReportPrinter printer) {
         scenario.getLoad().validateOptions();
         options.nodes.validateOptions();
+        Units.checkRange("--racks", options.rackCount, 0, Math.max(0, options.brokerCount));
         Units.checkRange("--broker-memory", options.brokerMemoryBytes, Units.GIB / 2, 4096 * Units.GIB);
         if (options.hasLoopDisks && !SystemCommands.runCommand("id", "-u").equals("0")) {
             throw new CommandException("Loop-mounted disks need root");
@@ -100,6 +101,7 @@ public final class Rig {
                 .setLauncher(launcher)
                 .setBrokerCount(options.brokerCount)
                 .setControllerCount(options.controllerCount)
+                .setRackCount(options.rackCount)
                 .setBasePort(options.basePort)
                 .setFaultInjection(!options.hasLoopDisks && scenario.getFaults().hasFaults());
         if (options.hasLoopDisks) {

@@ -16,6 +16,12 @@ public final class RigOptions {
     @Option(names = "--controllers", paramLabel = "N", description = "Controller count (default: ${DEFAULT-VALUE}).")
     int controllerCount = 3;
 
+    @Option(
+            names = "--racks",
+            paramLabel = "N",
+            description = "Assign the brokers in turn to rack-1 to rack-N (default: no racks).")
+    int rackCount;
+
     @Mixin
     NodeOptions nodes = new NodeOptions();
 

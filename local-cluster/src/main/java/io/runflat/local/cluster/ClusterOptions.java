@@ -38,6 +38,7 @@ public final class ClusterOptions {
     private final Map<Integer, String> cpuLists = new HashMap<>();
     private final Map<Integer, List<String>> commandPrefixes = new HashMap<>();
     private long brokerMemoryBytes;
+    private int rackCount;
     private boolean hasFaultInjection = true;
     private @Nullable NodeLauncher launcher;
 
@@ -53,6 +54,12 @@ public final class ClusterOptions {
 
     public ClusterOptions setControllerCount(int controllerCount) {
         this.controllerCount = controllerCount;
+        return this;
+    }
+
+    /** Assigns the brokers in turn to {@code rack-1} and its successors; 0 assigns no rack. */
+    public ClusterOptions setRackCount(int rackCount) {
+        this.rackCount = rackCount;
         return this;
     }
 
@@ -117,6 +124,11 @@ public final class ClusterOptions {
     public ClusterOptions setBrokerMemoryBytes(long brokerMemoryBytes) {
         this.brokerMemoryBytes = brokerMemoryBytes;
         return this;
+    }
+
+    @Nullable
+    String findRack(Node node) {
+        return rackCount > 0 && node.isBroker() ? "rack-" + ((node.id() - 1) % rackCount + 1) : null;
     }
 
     NodeLauncher getLauncher() {
@@ -184,6 +196,10 @@ public final class ClusterOptions {
             values.put("default.replication.factor", replicaCount);
             values.put("offsets.topic.replication.factor", replicaCount);
             values.put("min.insync.replicas", replicaCount);
+        }
+        String rack = findRack(node);
+        if (rack != null) {
+            values.put("broker.rack", rack);
         }
         if (hasFaultInjection) {
             values.put(

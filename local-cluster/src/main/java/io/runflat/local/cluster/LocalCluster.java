@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Controllers and brokers as processes on loopback, with all their files in one directory.
@@ -190,6 +191,11 @@ public final class LocalCluster implements AutoCloseable {
 
     public void resumeNode(int nodeId) {
         getProcess(nodeId).sendSignal("CONT");
+    }
+
+    /** See {@link ClusterOptions#setRackCount}. */
+    public @Nullable String findRack(int nodeId) {
+        return options.findRack(getNode(nodeId));
     }
 
     /** Deletes the data directory of a stopped node. */
