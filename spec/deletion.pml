@@ -1,5 +1,5 @@
 /*
- * Deletions across elections of any log, as forced ones are (RecordDeletions, ReplicaState.findDeletedEndOffset,
+ * Deletions across elections of any log, as forced ones are (RecordDeletions, DeletedPrefixes,
  * Leader.applyDeletedPrefixes, Leader.adoptFollowerLogStart, Follower.findRollbackPosition).
  *
  * It assumes what reconciliation.pml checks, that a follower keeps exactly the prefix that it shares with the leader.
@@ -26,15 +26,15 @@ byte following;
 byte leader, epoch;
 
 byte deleted_offset[MAX_LEADERS]; /* PartitionInfo.deletedPrefixes, by epoch. */
+byte base_epoch[MAX_LEADERS], base_offset[MAX_LEADERS]; /* DeletedPrefixes.forks, by epoch. */
 byte request_epoch = NO_EPOCH, request_offset; /* A DeleteRecordsRequest in transit. */
 
 /* For the assertions. */
 short request_records;
 short deleted;   /* The records of the requests that the controller has stored. */
 short permitted; /* The records that a request or retention may delete. */
-short appended, discarded;
 
-hidden short i, below, offset;
+hidden short i, j, below, offset, branch;
 
 /* Sets `below` to the records of the leader's log below `limit`. */
 inline find_records_below(limit) {
@@ -50,24 +50,36 @@ inline apply_deleted_prefixes() {
 #ifdef NO_PREFIX_EPOCH
         offset = MIN(deleted_offset[i], RECORD_COUNT(log[leader]));
 #else
-        offset = MIN(deleted_offset[i], RECORD_COUNT(log[leader] & ENTRIES_BELOW(i + 1)));
+        offset = deleted_offset[i];
+        branch = i;
+#ifndef NO_FORKS
+        FOR_EACH_EPOCH(j) {
+            if
+            :: branch > 0 && (log[leader] & MARKER(branch)) == 0 ->
+                offset = MIN(offset, base_offset[branch]);
+                branch = base_epoch[branch]
+            :: else
+            fi
+        }
+#endif
+        offset = MIN(offset, RECORD_COUNT(log[leader] & ENTRIES_BELOW(branch + 1)));
 #endif
         start_offset[leader] = (offset > start_offset[leader] -> offset : start_offset[leader])
     }
     skip
 }
 
-/* A record that an election had discarded is outside the promise, even if a later election restores it. */
 inline check_no_record_is_lost() {
     find_records_below(start_offset[leader]);
-    assert(CONTAINS(permitted | discarded, below))
+    assert(CONTAINS(permitted, below))
 }
 
 inline elect_self() {
     epoch++;
     leader = self;
     following = 0;
-    discarded = discarded | (appended & ~log[self]);
+    FOR_EACH_EPOCH(i) { base_epoch[epoch] = ((log[self] & MARKER(i)) != 0 -> i : base_epoch[epoch]) }
+    base_offset[epoch] = RECORD_COUNT(log[self]);
     log[self] = log[self] | MARKER(epoch);
 #ifndef NO_PREFIX_AT_ELECTION
     apply_deleted_prefixes();
@@ -113,7 +125,7 @@ proctype Broker(byte self) {
 end:
     do
     :: d_step { epoch + 1 < MAX_LEADERS -> elect_self() }
-    :: d_step { self == leader -> log[self] = log[self] | RECORD(epoch); appended = appended | RECORD(epoch) }
+    :: d_step { self == leader -> log[self] = log[self] | RECORD(epoch) }
 
     /* DeleteRecords, whose offset rises in steps before it is sent. */
     :: d_step {

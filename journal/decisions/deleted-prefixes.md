@@ -24,6 +24,17 @@ the winner stored the offset before the election. A follower that returns later 
 
 The leader adopts nothing in the offsets topic, or without a marker ID. That follower quarantines its log and copies the leader's.
 
+## Forks
+
+"Epochs up to that epoch" was too wide. Broker 3 wins a forced election with 10 of 20 records, appends 5 and deletes up to 15. A second forced election restores the
+20 records, all of epoch 0, and deleted offsets 10 to 14, which no request had named. The model had exempted discarded records from its assertion.
+
+| Option | Result |
+|---|---|
+| Store the end of every epoch in the deleting leader's log | Exact, but grows with every election |
+| Cap the stored prefixes at the second election | Rejected by reading: a third election can restore the first winner's log, and its deleted records with it |
+| Store the winner's position with each forced election, and follow these forks back from a prefix | Chosen. 16 bytes per forced election. `DeletedPrefixesTest` compares it with sets of records; Spin: `no-forks` |
+
 ## Leases
 
 | Option | Result |
@@ -56,6 +67,6 @@ Without a controller the fetch still waits, but then nothing new expires.
 ## Limits
 
 - A forced winner serves expired records until its retention check or a peer's return. A follower whose start is above the divergence resets its log without reporting it.
-- If a second forced election restores records that the first had discarded, a deletion between the two also covers them.
+- A forced election of release 0.3.0, or one in lost metadata, has no fork. A later deletion covers the records that it discarded, if another election restores them.
 - A follower of the offsets topic may quarantine the last good copy of a range that is corrupt on the winner. It cannot copy past such a range until that is repaired or lost.
 - The simulator's scenario has no retention, no groups and no wiped disks.

@@ -34,6 +34,15 @@ One `ServingBarrier` decides when no broker can serve given partitions below a m
 
 Produce and Fetch still return `UNKNOWN_TOPIC_OR_PARTITION` for such a topic. There it means "not on this broker" and is retriable.
 
+## Forced elections
+
+The barrier read the ISRs from the partitions, and a forced election overwrites an ISR that may still serve. A revocation and a topic's deletion then both succeeded.
+The election now writes a `ReplacedIsr`, which both wait for, and which the same barrier removes. An accepted loss of metadata clears every ISR, and a lost decision
+may have left any broker alone in one, so it writes one record per broker.
+
+The record names no topic, which bounds the count by the distinct ISRs. A deletion waits for all of them if its topic ever had a forced election. If the replaced
+brokers are gone for good, those requests are stored and time out until one of them is unregistered.
+
 ## Costs
 
 While any registered broker is down, a revocation takes 1.5 s longer. While a whole ISR is down, it is stored and times out.

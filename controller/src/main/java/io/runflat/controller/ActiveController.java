@@ -30,6 +30,7 @@ import io.runflat.control.protocol.RegisterBrokerRequest;
 import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.control.protocol.UnregisterBrokerRequest;
 import io.runflat.controller.admin.BrokerConfigControl;
+import io.runflat.controller.admin.ReplacedIsrs;
 import io.runflat.controller.admin.Revocations;
 import io.runflat.controller.admin.SecurityControl;
 import io.runflat.controller.admin.TopicConfigControl;
@@ -87,6 +88,7 @@ final class ActiveController {
     private final Reassignments reassignments;
     private final RecordDeletions recordDeletions;
     private final TopicTombstones tombstones;
+    private final ReplacedIsrs replacedIsrs;
     private final TopicControl topics;
     private final TopicConfigControl topicConfigs;
     private final BrokerConfigControl brokerConfigs;
@@ -129,6 +131,7 @@ final class ActiveController {
         this.reassignments = new Reassignments(writer, partitions);
         this.recordDeletions = new RecordDeletions(writer);
         this.tombstones = new TopicTombstones(writer, brokers);
+        this.replacedIsrs = new ReplacedIsrs(writer, brokers);
         this.topics = new TopicControl(config.placementWidth(), writer, partitions, tombstones, random);
         this.topicConfigs = new TopicConfigControl(writer, partitions);
         this.brokerConfigs = new BrokerConfigControl(writer);
@@ -210,6 +213,7 @@ final class ActiveController {
         clusterVersion.advanceTime(elapsedMs);
         topicConfigs.applyBrokerDefaults();
         tombstones.advanceTime(elapsedMs);
+        replacedIsrs.advanceTime(elapsedMs);
         revocations.advanceTime(elapsedMs);
         deferredRequests.advanceTime(elapsedMs);
         responses.advanceTime(elapsedMs);

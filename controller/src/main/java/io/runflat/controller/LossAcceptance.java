@@ -12,6 +12,7 @@ import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -88,6 +89,8 @@ final class LossAcceptance {
             change.startLogSearch(PartitionChange.LOST_EPOCH_MARGIN);
             partitions.writeChange(partitionId, change);
         });
+        // A lost decision may have made any broker the only member of an ISR.
+        state.getBrokers().forEach(broker -> partitions.recordReplacedIsr(List.of(broker.id())));
         writer.acceptLoss(config.acceptedLossVersion());
     }
 }

@@ -211,7 +211,8 @@ class DelayedAdminRequestTest {
                 successorId, new LogPosition(cluster.getPartition(successorId).leaderEpoch(), 100));
 
         assertRejected(retransmitRequest(new DeleteRecordsRequest(List.of(deletion)), origin, 10));
-        assertThat(cluster.getPartition(successorId).deletedPrefixes()).isEmpty();
+        assertThat(cluster.getPartition(successorId).deletedPrefixes().positions())
+                .isEmpty();
     }
 
     @Test

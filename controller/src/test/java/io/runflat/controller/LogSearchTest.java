@@ -392,7 +392,8 @@ class LogSearchTest {
         completeSearch(1, 2, 3, 4);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
-        assertThat(cluster.getPartition(partitionId).deletedPrefixes()).containsExactly(new LogPosition(0, 50));
+        assertThat(cluster.getPartition(partitionId).deletedPrefixes().positions())
+                .containsExactly(new LogPosition(0, 50));
     }
 
     @Test
@@ -403,7 +404,8 @@ class LogSearchTest {
         forceElection();
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(4);
-        assertThat(cluster.getPartition(partitionId).deletedPrefixes()).containsExactly(new LogPosition(1, 60));
+        assertThat(cluster.getPartition(partitionId).deletedPrefixes().positions())
+                .containsExactly(new LogPosition(1, 60));
     }
 
     @Test
@@ -560,7 +562,7 @@ class LogSearchTest {
 
         cluster.send(new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, List.of(target), false));
 
-        assertThat(cluster.getPartition(partitionId).deletedPrefixes())
+        assertThat(cluster.getPartition(partitionId).deletedPrefixes().positions())
                 .containsExactly(new LogPosition(3, Math.min(logStartOffset, 100)));
     }
 
@@ -573,7 +575,8 @@ class LogSearchTest {
         forceElection();
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
-        assertThat(cluster.getPartition(partitionId).deletedPrefixes()).isEmpty();
+        assertThat(cluster.getPartition(partitionId).deletedPrefixes().positions())
+                .isEmpty();
     }
 
     @Test
@@ -583,7 +586,8 @@ class LogSearchTest {
         completeSearch(1, 2, 3, 4);
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
-        assertThat(cluster.getPartition(partitionId).deletedPrefixes()).containsExactly(new LogPosition(0, 50));
+        assertThat(cluster.getPartition(partitionId).deletedPrefixes().positions())
+                .containsExactly(new LogPosition(0, 50));
     }
 
     @Test

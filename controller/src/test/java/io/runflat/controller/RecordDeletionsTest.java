@@ -27,7 +27,7 @@ class RecordDeletionsTest {
                 .map(offset -> deleteRecords(partitionId, 0, offset))
                 .containsOnly(ControllerError.NONE);
 
-        assertThat(getPartition().deletedPrefixes()).containsExactly(new LogPosition(0, 100));
+        assertThat(getPartition().deletedPrefixes().positions()).containsExactly(new LogPosition(0, 100));
         assertThat(getPartition().partitionEpoch()).isEqualTo(previous.partitionEpoch());
     }
 
@@ -39,11 +39,11 @@ class RecordDeletionsTest {
         int epoch = getPartition().leaderEpoch();
 
         deleteRecords(partitionId, epoch, 70);
-        assertThat(getPartition().deletedPrefixes())
+        assertThat(getPartition().deletedPrefixes().positions())
                 .containsExactly(new LogPosition(0, 100), new LogPosition(epoch, 70));
 
         deleteRecords(partitionId, epoch, 100);
-        assertThat(getPartition().deletedPrefixes()).containsExactly(new LogPosition(epoch, 100));
+        assertThat(getPartition().deletedPrefixes().positions()).containsExactly(new LogPosition(epoch, 100));
     }
 
     @ParameterizedTest
@@ -68,6 +68,22 @@ class RecordDeletionsTest {
     }
 
     @Test
+    void deletionAfterAForcedElectionCoversOnlyTheRecordsThatItsWinnerKept() {
+        List.of(1, 2, 3).forEach(cluster::crashBroker);
+        cluster.restartBroker(3);
+        cluster.send(cluster.createReply(partitionId, 3, new LogPosition(0, 10), 0L));
+        var target = new ElectLeadersRequest.Target(partitionId, getPartition().leaderEpoch());
+        cluster.send(new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, List.of(target), false));
+        int epoch = getPartition().leaderEpoch();
+
+        assertThat(deleteRecords(partitionId, epoch, 15)).isEqualTo(ControllerError.NONE);
+
+        assertThat(List.of(new LogPosition(0, 20), new LogPosition(epoch, 20)))
+                .map(getPartition().deletedPrefixes()::findEndOffsetInLastEpoch)
+                .containsExactly(10L, 15L);
+    }
+
+    @Test
     void rejectsAReplacedLeaderAnUnknownTopicAndANegativeOffset() {
         cluster.crashBroker(1);
         int epoch = getPartition().leaderEpoch();
@@ -76,7 +92,7 @@ class RecordDeletionsTest {
         assertThat(deleteRecords(new PartitionId(new TopicId(7, 7), 0), epoch, 100))
                 .isEqualTo(ControllerError.UNKNOWN_TOPIC_ID);
         assertThat(deleteRecords(partitionId, epoch, -1)).isEqualTo(ControllerError.INVALID_REQUEST);
-        assertThat(getPartition().deletedPrefixes()).isEmpty();
+        assertThat(getPartition().deletedPrefixes().positions()).isEmpty();
     }
 
     private ControllerError deleteRecords(PartitionId id, int leaderEpoch, long offset) {

@@ -2,11 +2,14 @@ package io.runflat.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.LogPosition;
+import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.AlterCredentialsRequest;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.CreateAclsRequest;
 import io.runflat.control.protocol.DeleteAclsRequest;
 import io.runflat.control.protocol.DeleteTopicsRequest;
+import io.runflat.control.protocol.ElectLeadersRequest;
 import io.runflat.control.protocol.Outcome;
 import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.metadata.MetadataRecord;
@@ -97,6 +100,30 @@ class RevocationTest {
     }
 
     @Test
+    void timesOutWhileAnIsrThatAForcedElectionReplacedIsUnreachable() {
+        replaceIsrByForcedElection();
+        assertThat(deleteAcls().error()).isEqualTo(ControllerError.TIMED_OUT);
+
+        cluster.getBroker(2).process.resume();
+        cluster.waitUntil(() -> !cluster.isFenced(2), 1_000);
+        assertThat(deleteAcls()).isEqualTo(Outcome.SUCCESS);
+
+        cluster.getBroker(2).process.pause();
+        assertThat(deleteAcls()).isEqualTo(Outcome.SUCCESS);
+    }
+
+    @Test
+    void topicDeletionTimesOutWhileItsReplacedIsrIsUnreachable() {
+        var deletion = new DeleteTopicsRequest(List.of(
+                replaceIsrByForcedElection().topicId(),
+                cluster.createPartition("other", 3).topicId()));
+
+        assertThat(cluster.send(deletion).outcomes())
+                .map(Outcome::error)
+                .containsExactly(ControllerError.TIMED_OUT, ControllerError.NONE);
+    }
+
+    @Test
     void firstCredentialOfTheBootstrapUserIsARevocation() {
         pauseIsr();
 
@@ -109,6 +136,24 @@ class RevocationTest {
 
         assertThat(createAcl(/* isAllowed= */ true)).isEqualTo(Outcome.SUCCESS);
         assertThat(alterCredential("bob", CREDENTIAL)).isEqualTo(Outcome.SUCCESS);
+    }
+
+    /** Leaves one partition, whose ISR changes from brokers 1 and 2 to broker 3. */
+    private PartitionId replaceIsrByForcedElection() {
+        cluster.send(new DeleteTopicsRequest(
+                List.of(cluster.getImage().topicsByName().get("events").id())));
+        PartitionId partitionId = cluster.createPartition("forced", 1, 2, 3);
+        cluster.crashBroker(3);
+        pauseIsr();
+        cluster.restartBroker(3);
+        cluster.waitUntil(() -> cluster.getPartition(partitionId).recovering(), 10_000);
+        cluster.send(cluster.createReply(partitionId, 3, new LogPosition(0, 0), 0L));
+        var target = new ElectLeadersRequest.Target(
+                partitionId, cluster.getPartition(partitionId).leaderEpoch());
+        cluster.send(new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, List.of(target), false));
+        assertThat(cluster.getPartition(partitionId).isr()).containsExactly(3);
+        cluster.scheduler.runForMs(10_000);
+        return partitionId;
     }
 
     private void pauseIsr() {

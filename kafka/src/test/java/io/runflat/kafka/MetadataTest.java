@@ -7,6 +7,7 @@ import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.control.protocol.Outcome;
 import io.runflat.kafka.protocol.TopicReference;
+import io.runflat.metadata.DeletedPrefixes;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
@@ -120,7 +121,7 @@ class MetadataTest {
                 substitutes,
                 incompleteReplicas,
                 List.of(),
-                List.of(),
+                DeletedPrefixes.EMPTY,
                 /* commitRule= */ null);
     }
 

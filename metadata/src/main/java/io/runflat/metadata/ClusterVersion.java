@@ -34,5 +34,8 @@ public final class ClusterVersion {
     /** Adds the topic setting {@code commit.rule} and {@link CommitRule#QUORUM}. */
     public static final int QUORUM_COMMIT = 4;
 
+    /** The metadata keeps each ISR that a forced election has replaced, until it can no longer serve. */
+    public static final int REPLACED_ISRS = 4;
+
     private ClusterVersion() {}
 }

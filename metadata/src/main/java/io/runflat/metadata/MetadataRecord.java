@@ -135,6 +135,19 @@ public sealed interface MetadataRecord {
     @WireTag(11)
     record TombstoneRemoval(String name) implements MetadataRecord {}
 
+    /**
+     * Brokers that may still serve a partition as its ISR, although a forced election has replaced them. Requires
+     * {@link ClusterVersion#REPLACED_ISRS}.
+     *
+     * @param brokerIds in ascending order
+     * @param version of the metadata that replaced them
+     */
+    @WireTag(85)
+    record ReplacedIsr(List<Integer> brokerIds, long version) implements MetadataRecord {}
+
+    @WireTag(86)
+    record ReplacedIsrRemoval(List<Integer> brokerIds) implements MetadataRecord {}
+
     /** Raises the {@link ClusterVersion}. A cluster without this record has the initial one. */
     @WireTag(12)
     record ClusterVersionChange(int clusterVersion) implements MetadataRecord {}

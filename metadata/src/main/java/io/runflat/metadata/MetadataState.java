@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ public final class MetadataState {
     private final SortedMap<TopicId, TopicState> topics = new TreeMap<>();
     private final Map<String, TopicState> topicsByName = new HashMap<>();
     private final SortedMap<String, MetadataRecord.TopicTombstone> tombstones = new TreeMap<>();
+    private final Map<List<Integer>, MetadataRecord.ReplacedIsr> replacedIsrs = new LinkedHashMap<>();
     private final SequencedSet<String> deletedTopicNames = new LinkedHashSet<>();
     private final SecurityState security = new SecurityState();
     private MetadataRecord.Formation formation = new MetadataRecord.Formation(NO_FORMATION_ID, "");
@@ -69,6 +71,8 @@ public final class MetadataState {
             case MetadataRecord.TopicRemoval removal -> removeTopic(removal.id());
             case MetadataRecord.TopicTombstone tombstone -> tombstones.put(tombstone.name(), tombstone);
             case MetadataRecord.TombstoneRemoval removal -> tombstones.remove(removal.name());
+            case MetadataRecord.ReplacedIsr isr -> replacedIsrs.put(isr.brokerIds(), isr);
+            case MetadataRecord.ReplacedIsrRemoval removal -> replacedIsrs.remove(removal.brokerIds());
             case MetadataRecord.InitialLeaderEpoch epoch -> applyInitialLeaderEpoch(epoch);
             case MetadataRecord.NextProducerId next -> nextProducerId = next.producerId();
             case MetadataRecord.RunningTime time -> runningTime = time;
@@ -149,6 +153,7 @@ public final class MetadataState {
         overrides.valuesByBroker().forEach((id, values) -> records.add(new MetadataRecord.BrokerConfig(id, values)));
         records.addAll(security.createRecords());
         records.addAll(tombstones.values());
+        records.addAll(replacedIsrs.values());
         deletedTopicNames.forEach(name -> records.add(new MetadataRecord.InitialLeaderEpoch(initialLeaderEpoch, name)));
         for (TopicState topic : topics.values()) {
             records.add(topic.createRecord(topic.getConfig()));
@@ -284,6 +289,10 @@ public final class MetadataState {
 
     public Collection<MetadataRecord.TopicTombstone> getTombstones() {
         return Collections.unmodifiableCollection(tombstones.values());
+    }
+
+    public Map<List<Integer>, MetadataRecord.ReplacedIsr> getReplacedIsrs() {
+        return Collections.unmodifiableMap(replacedIsrs);
     }
 
     public boolean hasDeletedTopicName(String name) {

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param incompleteReplicas the replicas that last reported absent ranges; null only in metadata of cluster version 1
  * @param supersededReplicas the replicas outside the ISR without which {@code minInsyncReplicas} replicas are durable
  *     up to the high watermark, even if they have absent ranges; null only in metadata of cluster versions 1 and 2
- * @param deletedPrefixes each deletes the records below its offset that leader epochs up to its epoch appended, and so
- *     none at an offset that a later forced election reuses. Only such an election leaves more than one; null only in
- *     metadata before cluster version 4
+ * @param deletedPrefixes null only in metadata before cluster version 4
  * @param commitRule null only in metadata before cluster version 4
  */
 public record PartitionInfo(
@@ -57,7 +54,7 @@ public record PartitionInfo(
         @Nullable List<Substitute> substitutes,
         @Nullable List<Integer> incompleteReplicas,
         @Nullable List<Integer> supersededReplicas,
-        @Nullable List<LogPosition> deletedPrefixes,
+        @Nullable DeletedPrefixes deletedPrefixes,
         @Nullable CommitRule commitRule) {
     public static final int NO_BROKER = -1;
 
@@ -68,7 +65,7 @@ public record PartitionInfo(
         substitutes = Objects.requireNonNullElse(substitutes, List.of());
         incompleteReplicas = Objects.requireNonNullElse(incompleteReplicas, List.of());
         supersededReplicas = Objects.requireNonNullElse(supersededReplicas, List.of());
-        deletedPrefixes = Objects.requireNonNullElse(deletedPrefixes, List.of());
+        deletedPrefixes = Objects.requireNonNullElse(deletedPrefixes, DeletedPrefixes.EMPTY);
         commitRule = Objects.requireNonNullElse(commitRule, CommitRule.ALL_MEMBERS);
     }
 
@@ -104,7 +101,7 @@ public record PartitionInfo(
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of(),
+                DeletedPrefixes.EMPTY,
                 CommitRule.ALL_MEMBERS);
     }
 
@@ -124,19 +121,12 @@ public record PartitionInfo(
     }
 
     @Override
-    public List<LogPosition> deletedPrefixes() {
+    public DeletedPrefixes deletedPrefixes() {
         return Objects.requireNonNull(deletedPrefixes);
     }
 
-    /** Adds {@code prefix} unless a stored one includes it, and drops those that it includes. */
+    /** See {@link DeletedPrefixes#withPrefix}. */
     public PartitionInfo withDeletedPrefix(LogPosition prefix) {
-        if (prefix.offset() == 0 || deletedPrefixes().stream().anyMatch(stored -> includesPrefix(stored, prefix))) {
-            return this;
-        }
-        List<LogPosition> prefixes = Stream.concat(
-                        deletedPrefixes().stream().filter(stored -> !includesPrefix(prefix, stored)), Stream.of(prefix))
-                .sorted()
-                .toList();
         return new PartitionInfo(
                 replicas,
                 directories,
@@ -154,12 +144,8 @@ public record PartitionInfo(
                 substitutes,
                 incompleteReplicas,
                 supersededReplicas,
-                prefixes,
+                deletedPrefixes().withPrefix(prefix),
                 commitRule);
-    }
-
-    private static boolean includesPrefix(LogPosition outer, LogPosition inner) {
-        return outer.epoch() >= inner.epoch() && outer.offset() >= inner.offset();
     }
 
     @Override

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Broker 3 wins a forced election, and has missed a deletion that broker 2 has applied. */
 class DiscardedLogStartTest {
@@ -73,7 +72,6 @@ class DiscardedLogStartTest {
 
     /** Broker 1 was down since the first forced election, so it still has the records that this one discarded. */
     @Test
-    @ExpectedToFail(value = "deletion-covers-restored-log", withExceptions = AssertionError.class)
     void deletionSparesOtherRecordsThatASecondForcedElectionRestores() {
         commitRange(0, 10);
         stopThird();
@@ -84,9 +82,7 @@ class DiscardedLogStartTest {
         List.of(second, third).forEach(TestBroker::crash);
         first.start();
         cluster.minInsyncReplicas = 1;
-        cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
-        cluster.unadmittedReplicas = List.of(2, 3);
-        cluster.electLeader(1, List.of(1));
+        forceElection(first, List.of(2, 3));
         cluster.scheduler.runForMs(3_000);
 
         assertThat(first.readCommitted()).isEqualTo(listValues(10, 20));
@@ -413,9 +409,15 @@ class DiscardedLogStartTest {
     }
 
     private void electThird() {
+        forceElection(third, List.of(1, 2));
+    }
+
+    private void forceElection(TestBroker winner, List<Integer> revokedIds) {
         cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
-        cluster.unadmittedReplicas = List.of(1, 2);
-        cluster.electLeader(3, List.of(3));
+        cluster.deletedPrefixes = cluster.deletedPrefixes.withFork(
+                cluster.forcedElectionEpoch, winner.getLog().getEndPosition());
+        cluster.unadmittedReplicas = revokedIds;
+        cluster.electLeader(winner.id, List.of(winner.id));
     }
 
     private void admitSecond() {

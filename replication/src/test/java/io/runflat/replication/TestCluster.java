@@ -18,6 +18,7 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.DeletedPrefixes;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicConfig;
@@ -35,7 +36,6 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Four brokers and one partition on the first three. The test acts as the controller and publishes each image. */
@@ -64,7 +64,7 @@ final class TestCluster implements ControllerChannel {
     /** If null, all replicas outside the ISR. */
     List<Integer> supersededReplicas;
 
-    List<LogPosition> deletedPrefixes = List.of();
+    DeletedPrefixes deletedPrefixes = DeletedPrefixes.EMPTY;
 
     /** Further partitions have the same state as the first. */
     int partitionCount = 1;
@@ -137,8 +137,7 @@ final class TestCluster implements ControllerChannel {
 
     /** Takes effect with the next image. */
     void storeDeletedPrefix(LogPosition prefix) {
-        deletedPrefixes =
-                Stream.concat(deletedPrefixes.stream(), Stream.of(prefix)).toList();
+        deletedPrefixes = deletedPrefixes.withPrefix(prefix);
     }
 
     void isolate(int brokerId) {

@@ -9,6 +9,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.DeletedPrefixes;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import java.util.List;
@@ -72,7 +73,7 @@ class NamedPartitionTest {
                 substitutes,
                 incompleteReplicas,
                 List.of(),
-                List.of(),
+                DeletedPrefixes.EMPTY,
                 /* commitRule= */ null);
         return new NamedPartition("topic", new PartitionId(new TopicId(1, 1), 0), info);
     }

@@ -15,6 +15,7 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.DeletedPrefixes;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicConfig;
@@ -98,7 +99,7 @@ class PausedCopiesTest {
                     substitutes,
                     admittedReplicas.stream().filter(this::isIncomplete).toList(),
                     List.of(),
-                    List.of(),
+                    DeletedPrefixes.EMPTY,
                     /* commitRule= */ null);
         }
     }

@@ -63,6 +63,7 @@ public final class Revocations {
         List<List<Integer>> isrs = new ArrayList<>(ServingBarrier.listDistinctIsrs(
                 state.getTopics().stream().flatMap(topic -> topic.getPartitions().stream())));
         state.getTombstones().forEach(tombstone -> isrs.addAll(tombstone.isrs()));
+        isrs.addAll(state.getReplacedIsrs().keySet());
         return isrs;
     }
 

@@ -10,6 +10,7 @@ import io.runflat.controller.validation.RejectionException;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.TopicState;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,11 +40,12 @@ public final class TopicTombstones {
 
     /** Called after the topic's removal was written. */
     void addTombstone(TopicState topic) {
+        List<List<Integer>> isrs = new ArrayList<>(ServingBarrier.listDistinctIsrs(topic.getPartitions().stream()));
+        if (topic.getPartitions().stream().anyMatch(partition -> partition.forcedElectionEpoch() >= 0)) {
+            isrs.addAll(state.getReplacedIsrs().keySet());
+        }
         MetadataRecord.TopicTombstone record = new MetadataRecord.TopicTombstone(
-                topic.getName(),
-                ServingBarrier.listDistinctIsrs(topic.getPartitions().stream()),
-                topic.getId(),
-                topic.getPartitions().size());
+                topic.getName(), isrs, topic.getId(), topic.getPartitions().size());
         writer.writeRecord(record);
         trackTombstone(record);
     }

@@ -121,12 +121,8 @@ final class ForcedElection {
         return message.append(describeMissedDeletions(winner)).toString();
     }
 
-    /** If an earlier forced election has discarded the records of {@code winner}, the request referred to others. */
     private String describeMissedDeletions(Candidate winner) {
-        long endOffset = partition.deletedPrefixes().stream()
-                .filter(prefix -> prefix.epoch() >= winner.position().epoch())
-                .mapToLong(prefix -> Math.min(prefix.offset(), winner.position().offset()))
-                .reduce(0, Math::max);
+        long endOffset = partition.deletedPrefixes().findEndOffsetInLastEpoch(winner.position());
         return endOffset > winner.logStartOffset()
                 ? "; broker %d deletes its records at %s without a quarantine, because it has missed a DeleteRecords request"
                         .formatted(winner.brokerId(), new OffsetRange(winner.logStartOffset(), endOffset))

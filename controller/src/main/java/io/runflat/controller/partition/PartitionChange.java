@@ -6,12 +6,14 @@ import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.metadata.CommitRule;
+import io.runflat.metadata.DeletedPrefixes;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The next state of a partition while it is being decided. {@link #buildPartition} derives the epochs. */
 public final class PartitionChange {
@@ -31,7 +33,8 @@ public final class PartitionChange {
     private int minInsyncReplicas;
     private int recoveryMinInsyncReplicas;
     private int handoverTarget;
-    private List<LogPosition> deletedPrefixes;
+    private DeletedPrefixes deletedPrefixes;
+    private @Nullable LogPosition forkBase;
     private CommitRule commitRule;
     private boolean forcedElection;
     private boolean logSearchStarted;
@@ -251,11 +254,12 @@ public final class PartitionChange {
     void forceCandidate(Candidate winner) {
         electCandidate(winner);
         markForcedElection();
+        forkBase = winner.position();
         revokeFollowerDirectories();
     }
 
     void addDeletedPrefix(LogPosition prefix) {
-        deletedPrefixes = getCurrent().withDeletedPrefix(prefix).deletedPrefixes();
+        deletedPrefixes = deletedPrefixes.withPrefix(prefix);
     }
 
     /** Lets no recovery election rely on more than one copy until {@link #confirmMinInsyncReplicas}. */
@@ -342,7 +346,7 @@ public final class PartitionChange {
                 substitutes,
                 incompleteReplicas,
                 supersededReplicas,
-                deletedPrefixes,
+                forkBase == null ? deletedPrefixes : deletedPrefixes.withFork(leaderEpoch, forkBase),
                 commitRule);
     }
 }

@@ -6,6 +6,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.control.log.MetadataWriter;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
@@ -137,6 +138,9 @@ public final class PartitionControl {
         PartitionInfo next = change.buildPartition();
         writer.writeRecord(new MetadataRecord.Partition(partitionId, next));
         countChanges(previous, next);
+        if (next.forcedElectionEpoch() == next.leaderEpoch() && previous.recovering()) {
+            recordReplacedIsr(previous.isr());
+        }
         if (next.handoverTarget() == NO_BROKER) {
             handovers.remove(partitionId);
         } else if (previous.handoverTarget() == NO_BROKER || previous.leader() != next.leader()) {
@@ -144,6 +148,16 @@ public final class PartitionControl {
         }
         if (next.recovering() && !previous.recovering()) {
             CodeProbes.recordHit("controller.recovery_started");
+        }
+    }
+
+    /** The members of {@code isr} may be running without a controller, and then continue to serve. */
+    public void recordReplacedIsr(List<Integer> isr) {
+        var record = new MetadataRecord.ReplacedIsr(isr.stream().sorted().toList(), writer.getWrittenVersion());
+        if (!isr.isEmpty()
+                && state.getClusterVersion() >= ClusterVersion.REPLACED_ISRS
+                && !record.equals(state.getReplacedIsrs().get(record.brokerIds()))) {
+            writer.writeRecord(record);
         }
     }
 

@@ -1,7 +1,6 @@
 package io.runflat.replication.state;
 
 import io.runflat.common.DirectoryHealth;
-import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerSetting;
@@ -111,21 +110,11 @@ public final class ReplicaState {
 
     /** Returns the offset at which {@link PartitionInfo#deletedPrefixes} end in this log, or 0. */
     public long findDeletedEndOffset() {
-        long endOffset = 0;
-        for (LogPosition prefix : info.deletedPrefixes()) {
-            LogPosition epochEnd = log.getEpochHistory().findEpochEnd(prefix.epoch());
-            if (epochEnd != null) {
-                endOffset = Math.max(endOffset, Math.min(prefix.offset(), epochEnd.offset()));
-            }
-        }
-        return endOffset;
+        return info.deletedPrefixes().findEndOffset(log.getEpochHistory()::findEpochEnd);
     }
 
-    /** The first prefix has the highest offset, so a log that has passed it needs no search. */
     public boolean hasAppliedDeletedPrefixes() {
-        return info.deletedPrefixes().isEmpty()
-                || info.deletedPrefixes().getFirst().offset() <= log.getStartOffset()
-                || findDeletedEndOffset() <= log.getStartOffset();
+        return info.deletedPrefixes().positions().isEmpty() || findDeletedEndOffset() <= log.getStartOffset();
     }
 
     /** Ignores a value at or below the current one. */

@@ -81,7 +81,7 @@ public final class MetadataChecker {
                 partitionId,
                 after);
         if (before != null
-                && !after.equals(after.deletedPrefixes().stream()
+                && !after.equals(after.deletedPrefixes().positions().stream()
                         .reduce(before, PartitionInfo::withDeletedPrefix, (_, last) -> last))) {
             int minLeaderEpoch = before.leaderEpoch() + (after.leader() == before.leader() ? 0 : 1);
             checkPromise(
