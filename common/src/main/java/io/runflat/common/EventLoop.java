@@ -13,6 +13,14 @@ public interface EventLoop extends Executor {
     @Override
     void execute(Runnable task);
 
+    /**
+     * Runs {@code task} once the loop has read its sockets and run its queued tasks, or after 1 ms of those tasks.
+     * Output that is flushed here takes one system call per cycle. Only the loop itself may call this.
+     */
+    default void executeAtCycleEnd(Runnable task) {
+        execute(task);
+    }
+
     /** If a task calls this, the loop polls its sockets before it runs {@code task}, even without a delay. */
     ScheduledTask scheduleNanos(long delayNanos, Runnable task);
 
