@@ -5,6 +5,7 @@ import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.replication.AppendCallback;
+import io.runflat.replication.Confirmation;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shard;
@@ -52,6 +53,12 @@ final class FakeShard implements Shard, Shards {
     @Override
     public boolean hasLeaseFromAfter(long timeNanos) {
         return isLeaseRenewed;
+    }
+
+    @Override
+    public void awaitLease(long timeNanos, long timeoutMs, Consumer<Confirmation> callback) {
+        ConfirmationPoll.awaitCondition(
+                loop, timeoutMs, () -> isLeaseRenewed ? Confirmation.CONFIRMED : null, callback);
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.replication.AppendTimes;
+import io.runflat.replication.Confirmation;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.storage.BatchLookup;
@@ -95,6 +96,24 @@ public abstract class InMemoryPartition implements Partition {
     @Override
     public boolean confirmLeadershipAfter(long timeNanos) {
         return isLeadershipConfirmed() && followersRespond;
+    }
+
+    @Override
+    public void awaitConfirmation(long timeNanos, long timeoutMs, Consumer<Confirmation> callback) {
+        checkThread();
+        int leaderEpoch = getInfo().leaderEpoch();
+        ConfirmationPoll.awaitCondition(
+                loop,
+                timeoutMs,
+                () -> {
+                    if (closed || getInfo() == null || getInfo().leaderEpoch() != leaderEpoch) {
+                        return Confirmation.ROLE_CHANGED;
+                    }
+                    boolean isConfirmed =
+                            isLeader() ? confirmLeadershipAfter(timeNanos) : isFollowerCurrentAt(timeNanos);
+                    return isConfirmed ? Confirmation.CONFIRMED : null;
+                },
+                callback);
     }
 
     @Override

@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.junit.jupiter.api.AfterEach;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -41,8 +41,8 @@ class LinearizabilityIT {
     private static final int REGISTER_COUNT_PER_KIND = 3;
     private static final List<Integer> TIMEOUTS_MS = List.of(150, 700, 700, 5_000);
 
-    /** Never paused, because DescribeConfigs returns the metadata of the broker that serves it. */
-    private static final int READER_BROKER_ID = 3;
+    /** Never paused, so that the test can find the active controller. */
+    private static final int ADMIN_BROKER_ID = 3;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
@@ -51,22 +51,14 @@ class LinearizabilityIT {
     private final AtomicLong nextValue = new AtomicLong(1_000_000);
     private final Map<String, RegisterHistory> histories = new TreeMap<>();
     private final List<Runnable> clientLoops = new ArrayList<>();
-    private final List<SettingConnection> connections = new ArrayList<>();
     private volatile boolean running = true;
-
-    @AfterEach
-    void closeConnections() throws IOException {
-        for (SettingConnection connection : connections) {
-            connection.close();
-        }
-    }
 
     @Test
     void settingsAndOffsetsAreLinearizableUnderPausesAndElections() throws Exception {
         try (LocalCluster cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 3, 3)
                         .setProperty(node -> node.isBroker(), "num.shards", "2"));
                 RegisterWriters writers = new RegisterWriters(cluster, directory)) {
-            Admin admin = writers.createAdmin(READER_BROKER_ID);
+            Admin admin = writers.createAdmin(ADMIN_BROKER_ID);
             admin.createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 3)))
                     .all()
                     .get();
@@ -103,7 +95,7 @@ class LinearizabilityIT {
     }
 
     private void injectFault(LocalCluster cluster, Admin admin, int index) throws Exception {
-        int brokerId = random.nextInt(1, READER_BROKER_ID);
+        int brokerId = random.nextInt(1, ADMIN_BROKER_ID);
         switch (index % 5) {
             case 0, 2 -> pauseNode(cluster, brokerId, random.nextInt(400, 1_400));
             case 1 -> pauseNode(cluster, findActiveController(admin), random.nextInt(400, 3_000));
@@ -132,18 +124,23 @@ class LinearizabilityIT {
     private void addSetting(String topic, LocalCluster cluster, RegisterWriters writers, boolean hasConcurrentWriters)
             throws Exception {
         new JavaClients(cluster.getBootstrapServers()).createTopic(new NewTopic(topic, 1, (short) 3));
-        var reader = new SettingConnection(cluster.getNode(READER_BROKER_ID).port(), topic);
-        connections.add(reader);
+        Admin reader = writers.createAdmin(ADMIN_BROKER_ID);
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
         addRegister(
                 topic,
                 Stream.of(1, 2, 3).map(writers::createJavaSettingWriter).toList(),
                 startLibrdkafka(writers, "set"),
                 hasConcurrentWriters,
-                reader::readValue);
+                () -> Long.parseLong(reader.describeConfigs(List.of(resource))
+                        .all()
+                        .get()
+                        .get(resource)
+                        .get("retention.ms")
+                        .value()));
     }
 
     private void addOffset(String groupId, RegisterWriters writers, boolean hasConcurrentWriters) throws IOException {
-        Admin reader = writers.createAdmin(READER_BROKER_ID);
+        Admin reader = writers.createAdmin(ADMIN_BROKER_ID);
         addRegister(
                 groupId,
                 Stream.of(1, 2).map(writers::createJavaOffsetWriter).toList(),

@@ -9,6 +9,7 @@ import io.runflat.local.Waits;
 import io.runflat.local.cluster.ClusterOptions;
 import io.runflat.local.cluster.LocalCluster;
 import io.runflat.local.cluster.Node;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterAll;
@@ -191,6 +193,34 @@ class RequestOrderIT {
         }
         assertThat(otherOutcome.join()).isEqualTo(SUCCESS);
         assertThat(readRetentionMs()).isEqualTo(otherValue);
+    }
+
+    /** The paused broker is fenced, so the alteration is acknowledged without it. */
+    @Test
+    void descriptionOnAFencedBrokerIncludesAnAcknowledgedAlteration() throws Exception {
+        Writer writer = writers.createJavaSettingWriter(2);
+        try (var connection =
+                new SettingConnection(cluster.getNode(LAGGING_BROKER_ID).port(), TOPIC)) {
+            controllerProxy.setDelay(Duration.ofMillis(100));
+            cluster.pauseNode(LAGGING_BROKER_ID);
+            try {
+                Waits.sleepFor(Duration.ofSeconds(2));
+                assertThat(writer.writeValue(TOPIC, ++lastValue, TIMEOUT_MS)).isEqualTo(SUCCESS);
+                connection.sendDescription();
+            } finally {
+                cluster.resumeNode(LAGGING_BROKER_ID);
+            }
+
+            assertThat(connection.receiveValue()).isEqualTo(lastValue);
+        } catch (EOFException _) {
+            // A broker that gets no lease in time closes the connection, which is no wrong answer.
+        } finally {
+            controllerProxy.setDelay(Duration.ZERO);
+        }
+        Admin admin = writers.createAdmin(2);
+        while (admin.describeCluster().nodes().get().size() < 3) {
+            Waits.sleepFor(Duration.ofMillis(50));
+        }
     }
 
     /** Each client writes directly after each other one. Returns the shortest latency. */

@@ -37,7 +37,15 @@ final class SettingConnection implements AutoCloseable {
     }
 
     long readValue() throws IOException {
+        sendDescription();
+        return receiveValue();
+    }
+
+    void sendDescription() throws IOException {
         sendDescription(List.of(SETTING_NAME));
+    }
+
+    long receiveValue() throws IOException {
         var response = new DescribeConfigsResponseData(
                 receiveResponse(), DescribeConfigsResponseData.LOWEST_SUPPORTED_VERSION);
         return Long.parseLong(response.results().getFirst().configs().getFirst().value());

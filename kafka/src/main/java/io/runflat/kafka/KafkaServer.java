@@ -18,6 +18,7 @@ import io.runflat.kafka.admin.ScramCredentialApis;
 import io.runflat.kafka.admin.TopicApis;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.MetadataBarrier;
 import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.kafka.connection.ArrivalBarrier;
 import io.runflat.kafka.connection.ClientConnection;
@@ -102,7 +103,7 @@ public final class KafkaServer implements AutoCloseable {
             ClientMemory memory) {
         Decompressors.loadCodecs();
         this.shards = shards;
-        this.registry = new ApiRegistry(shards::isIsolated);
+        this.registry = new ApiRegistry(new MetadataBarrier(shards));
         this.pacers = shards.getShards().stream()
                 .map(shard -> new ConnectionPacer(shard.getLoop()))
                 .toList();

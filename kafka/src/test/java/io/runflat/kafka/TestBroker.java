@@ -31,6 +31,7 @@ import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.SecurityImage;
 import io.runflat.replication.AppendCallback;
+import io.runflat.replication.Confirmation;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shard;
@@ -296,6 +297,16 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
         @Override
         public ClusterImage getImage() {
             return TestBroker.this.getImage();
+        }
+
+        @Override
+        public void awaitLease(long timeNanos, long timeoutMs, Consumer<Confirmation> callback) {
+            if (leaseHeld) {
+                callback.accept(Confirmation.CONFIRMED);
+            } else {
+                loop.scheduleMs(
+                        timeoutMs, () -> callback.accept(leaseHeld ? Confirmation.CONFIRMED : Confirmation.TIMED_OUT));
+            }
         }
 
         @Override

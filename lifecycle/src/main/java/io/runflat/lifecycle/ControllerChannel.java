@@ -28,4 +28,7 @@ public interface ControllerChannel {
             Consumer<R> callback) {
         send(request, timeoutMs, callbackLoop, callback);
     }
+
+    /** Sends a heartbeat ahead of the periodic one, at a bounded rate, so that the next lease arrives sooner. */
+    default void requestLease() {}
 }

@@ -103,6 +103,11 @@ public final class ControllerClient implements ControllerChannel {
         startCall(request, origin, timeoutMs, callbackLoop, callback);
     }
 
+    @Override
+    public void requestLease() {
+        loop.execute(this::scheduleExtraHeartbeat);
+    }
+
     private <R> void startCall(
             ControllerRequest<R> request,
             @Nullable RequestOrigin origin,

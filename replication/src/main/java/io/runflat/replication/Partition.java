@@ -48,6 +48,13 @@ public interface Partition {
         return isLeadershipConfirmed();
     }
 
+    /**
+     * Invokes {@code callback} exactly once: when {@link #confirmLeadershipAfter} holds on a leader or
+     * {@link #isFollowerCurrentAt} on a follower, when the role changes, or after {@code timeoutMs}. It runs inline if
+     * the result is known.
+     */
+    void awaitConfirmation(long timeNanos, long timeoutMs, Consumer<Confirmation> callback);
+
     /** Returns whether an imminent election may make this replica the leader, so that a request should wait briefly. */
     boolean isLeadershipExpected();
 

@@ -17,6 +17,12 @@ public interface Shard {
     /** The image that this shard has applied. */
     ClusterImage getImage();
 
+    /**
+     * Invokes {@code callback} exactly once. It is confirmed when the controller has granted a lease after the
+     * monotonic {@code timeNanos}, so that the image has every earlier decision.
+     */
+    void awaitLease(long timeNanos, long timeoutMs, Consumer<Confirmation> callback);
+
     /** Returns null if the broker holds no usable replica of the partition. */
     @Nullable
     Partition findPartition(PartitionId partitionId);

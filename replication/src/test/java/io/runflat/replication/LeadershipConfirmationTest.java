@@ -2,11 +2,14 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader that may have been replaced must not serve reads: its topic may have been deleted and recreated. */
 class LeadershipConfirmationTest {
@@ -73,6 +76,53 @@ class LeadershipConfirmationTest {
         assertThat(pollOnShard(follower, areAllCurrent)).isTrue();
 
         assertThat(cluster.scheduler.getEventCount() - startEventCount).isLessThan(partitionCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void responsesCompleteTheBarrierBeforeTheNextTick(int brokerId) {
+        cluster.commitValues(1);
+        for (int attempt = 0; attempt < 10; attempt++) {
+            List<Confirmation> results = awaitConfirmation(cluster.getBroker(brokerId));
+            cluster.scheduler.runForMs(7);
+            assertThat(results).containsExactly(Confirmation.CONFIRMED);
+        }
+    }
+
+    @Test
+    void laterLeaseCompletesTheBarrierOfALeaderWithoutFollowers() {
+        cluster.isolate(1);
+        List<Confirmation> results = awaitConfirmation(leader);
+        cluster.scheduler.runForMs(105);
+        assertThat(results).isEmpty();
+
+        leader.grantLease(1_000);
+        cluster.scheduler.runForMs(1);
+
+        assertThat(results).containsExactly(Confirmation.CONFIRMED);
+    }
+
+    @Test
+    void barrierOfAReplacedLeaderTimesOutOrEndsWithItsRole() {
+        cluster.isolate(1);
+        cluster.electLeader(2, List.of(2, 3), 2, 3);
+        List<Confirmation> firstResults = awaitConfirmation(leader);
+        cluster.scheduler.runForMs(600);
+        List<Confirmation> secondResults = awaitConfirmation(leader);
+        cluster.scheduler.runForMs(100);
+
+        cluster.publishImage(1);
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(firstResults).containsExactly(Confirmation.TIMED_OUT);
+        assertThat(secondResults).containsExactly(Confirmation.ROLE_CHANGED);
+    }
+
+    private static List<Confirmation> awaitConfirmation(TestBroker broker) {
+        List<Confirmation> results = new ArrayList<>();
+        broker.execute(
+                () -> broker.getPartition().awaitConfirmation(broker.process.getMonotonicNanos(), 500, results::add));
+        return results;
     }
 
     private boolean isFollowerCurrentAt(long timeNanos) {

@@ -2,15 +2,11 @@ package io.runflat.kafka.api;
 
 import static io.runflat.common.Checks.checkState;
 
-import io.runflat.common.CodeProbes;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
@@ -28,22 +24,11 @@ public final class ApiRegistry {
         }
     }
 
-    /**
-     * A leader confirms its leadership for these itself, and rejects with an error that makes every client refresh its
-     * metadata at once. After a closed connection, franz-go would only retry on the same broker.
-     */
-    private static final Set<ApiKeys> LEADER_APIS =
-            EnumSet.of(ApiKeys.PRODUCE, ApiKeys.FETCH, ApiKeys.LIST_OFFSETS, ApiKeys.OFFSET_FOR_LEADER_EPOCH);
-
     private final Map<ApiKeys, Api> apis = new EnumMap<>(ApiKeys.class);
-    private final BooleanSupplier isIsolated;
+    private final MetadataBarrier metadataBarrier;
 
-    /**
-     * While {@code isIsolated} is true, a request that the broker would answer from its own metadata closes its
-     * connection.
-     */
-    public ApiRegistry(BooleanSupplier isIsolated) {
-        this.isIsolated = isIsolated;
+    public ApiRegistry(MetadataBarrier metadataBarrier) {
+        this.metadataBarrier = metadataBarrier;
     }
 
     /** {@code requestType} is the generated class of {@code key}, such as {@code JoinGroupRequestData}. */
@@ -67,14 +52,12 @@ public final class ApiRegistry {
                 maxVersion);
         ApiHandler<Q> guardedHandler = rule.guardHandler(handler);
         boolean requiresAuthentication = !(rule instanceof AccessRule.BeforeAuthentication);
-        boolean needsCurrentMetadata = requiresAuthentication && !LEADER_APIS.contains(key);
         Api api = new Api(key, (short) minVersion, (short) maxVersion, requiresAuthentication, (request, context) -> {
-            if (needsCurrentMetadata && isIsolated.getAsBoolean()) {
-                CodeProbes.recordHit("kafka.request_refused_while_isolated");
-                context.closeConnection(
-                        "this broker is cut off from the controllers, so another one must answer " + key.name);
+            Runnable step = () -> guardedHandler.handleRequest(requestType.cast(request), context);
+            if (requiresAuthentication) {
+                metadataBarrier.admitRequest(key, context, step);
             } else {
-                guardedHandler.handleRequest(requestType.cast(request), context);
+                step.run();
             }
         });
         checkState(apis.putIfAbsent(key, api) == null, "API registered twice: key=%s", key);
@@ -82,7 +65,7 @@ public final class ApiRegistry {
 
     /** See {@link io.runflat.replication.Shards#isIsolated}. */
     public boolean isBrokerIsolated() {
-        return isIsolated.getAsBoolean();
+        return metadataBarrier.isBrokerIsolated();
     }
 
     public @Nullable Api findApi(short apiKey) {

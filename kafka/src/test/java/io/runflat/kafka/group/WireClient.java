@@ -5,6 +5,7 @@ import io.runflat.control.protocol.ArrivalInterval;
 import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.groups.GroupCluster;
 import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.MetadataBarrier;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.connection.ConnectionIdleTime;
@@ -27,7 +28,7 @@ final class WireClient {
 
     private final GroupCluster cluster;
     private final int brokerId;
-    private final ApiRegistry registry = new ApiRegistry(() -> false);
+    private final ApiRegistry registry;
 
     private final Object connectionKey = new Object();
 
@@ -45,6 +46,7 @@ final class WireClient {
         this.cluster = cluster;
         this.brokerId = brokerId;
         this.idleTime = new ConnectionIdleTime(getMonotonicNanos());
+        this.registry = new ApiRegistry(new MetadataBarrier(cluster.getShards(brokerId)));
         new GroupApis(cluster.getBroker(brokerId), cluster.getShards(brokerId)).registerHandlers(registry);
     }
 

@@ -135,6 +135,7 @@ final class InboundStream {
 
     void onConfirmation(long highWatermark) {
         confirmation.recordConfirmation(highWatermark);
+        replica.scheduleBarrierCheck();
     }
 
     void onSkip(long absentBytes, long startOffset) {

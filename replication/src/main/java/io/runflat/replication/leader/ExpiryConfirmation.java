@@ -1,21 +1,22 @@
 package io.runflat.replication.leader;
 
 import io.runflat.metadata.TopicConfig;
+import io.runflat.replication.Confirmation;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a leader's deletion of expired records until a lease is granted after their expiry. The image then has every
  * election and every change of the topic's settings that was acknowledged before the expiry.
  */
 final class ExpiryConfirmation {
-    private record Expiry(long endOffset, TopicConfig config, long timeNanos) {}
+    /** The next retention check repeats an expiry that has timed out. */
+    private static final long TIMEOUT_MS = 10_000;
 
     private final ReplicaState replica;
     private final LongConsumer onConfirmed;
-    private @Nullable Expiry pending;
+    private boolean pending;
 
     /** {@code onConfirmed} receives the new log start. */
     ExpiryConfirmation(ReplicaState replica, LongConsumer onConfirmed) {
@@ -30,23 +31,17 @@ final class ExpiryConfirmation {
      */
     void addExpiry(long endOffset) {
         ShardContext shard = replica.getShard();
-        if (pending == null && !shard.getImage().overrides().retainsUnassignedLogs(shard.getBrokerId())) {
-            pending = new Expiry(
-                    endOffset,
-                    replica.getTopic().config(),
-                    shard.getLoop().getClock().getMonotonicNanos());
+        if (pending || shard.getImage().overrides().retainsUnassignedLogs(shard.getBrokerId())) {
+            return;
         }
-    }
-
-    /** Returns whether an expiry still waits for the renewal of a valid lease. */
-    boolean confirmExpiry() {
-        Expiry expiry = pending;
-        if (expiry != null && !expiry.config().equals(replica.getTopic().config())) {
-            pending = null;
-        } else if (expiry != null && replica.getShard().hasLeaseFromAfter(expiry.timeNanos())) {
-            pending = null;
-            onConfirmed.accept(expiry.endOffset());
-        }
-        return pending != null && replica.getShard().hasLease();
+        pending = true;
+        TopicConfig config = replica.getTopic().config();
+        shard.getLeaseBarrier().addWaiter(shard.getLoop().getClock().getMonotonicNanos(), TIMEOUT_MS, result -> {
+            pending = false;
+            if (result == Confirmation.CONFIRMED
+                    && config.equals(replica.getTopic().config())) {
+                onConfirmed.accept(endOffset);
+            }
+        });
     }
 }

@@ -155,18 +155,22 @@ final class FollowerStreams {
         return followed && replica.getInfo().isr().size() >= replica.getInfo().minInsyncReplicas();
     }
 
-    /** Returns whether a request remains open. {@code retryTask} then runs after the next message of each follower. */
-    boolean respondToConfirmationRequests(LongPredicate isConfirmedAfter, Runnable retryTask) {
+    /** Returns whether a request remains open. */
+    boolean respondToConfirmationRequests(LongPredicate isConfirmedAfter) {
         boolean hasOpenRequest = false;
         for (int index = 0; index < streams.size(); index++) {
             hasOpenRequest |= streams.get(index).respondToConfirmationRequest(isConfirmedAfter);
         }
-        if (hasOpenRequest) {
-            streams.stream()
-                    .filter(stream -> !stream.isClosed())
-                    .forEach(stream -> stream.getSender().addResponseListener(retryTask));
-        }
         return hasOpenRequest;
+    }
+
+    /** Runs {@code listener} after the next message of each follower. */
+    void addResponseListener(Runnable listener) {
+        for (int index = 0; index < streams.size(); index++) {
+            if (!streams.get(index).isClosed()) {
+                streams.get(index).getSender().addResponseListener(listener);
+            }
+        }
     }
 
     private void updateLag(ReplicaProgress follower, long nowMs) {

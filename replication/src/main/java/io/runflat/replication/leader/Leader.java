@@ -47,7 +47,7 @@ public final class Leader implements OutboundStream.Listener {
     private final Handover handover;
     private final long startTimeMs;
     private final Ticker.Task tickTask;
-    private final Runnable confirmationTask = this::respondToConfirmationRequests;
+    private final Runnable confirmationTask = this::checkConfirmations;
 
     /** The end of the last batch without a producer ID, which a retry would duplicate. */
     private long drainOffset;
@@ -65,7 +65,7 @@ public final class Leader implements OutboundStream.Listener {
         this.batcher = batcher;
         this.proposer = new IsrProposer(replica, batcher);
         this.logStart = new LogStartTracker(replica, replicaSet);
-        this.expiry = new ExpiryConfirmation(replica, offset -> changeLogStart(offset, 0, null));
+        this.expiry = new ExpiryConfirmation(replica, this::onExpiryConfirmed);
         this.isrPolicy = new IsrPolicy(replica, replicaSet, proposer, logStart);
         this.streams = new FollowerStreams(this, replica, replicaSet, senders);
         this.pendingAppends = new PendingAppends(shard);
@@ -100,7 +100,11 @@ public final class Leader implements OutboundStream.Listener {
 
     /** See {@link io.runflat.replication.Partition#confirmLeadershipAfter}. */
     public boolean confirmAfter(long timeNanos) {
-        return isConfirmed() && (streams.requireFollowersAfter(timeNanos) || shard.hasLeaseFromAfter(timeNanos));
+        if (isConfirmed() && (streams.requireFollowersAfter(timeNanos) || shard.hasLeaseFromAfter(timeNanos))) {
+            return true;
+        }
+        streams.addResponseListener(confirmationTask);
+        return false;
     }
 
     /** See {@link io.runflat.replication.Partition#delegateReads}. */
@@ -201,7 +205,12 @@ public final class Leader implements OutboundStream.Listener {
     public void onRecordsExpired(long endOffset) {
         if (hasEnoughReplicas() || replica.hasBrokerWithFullDirectory()) {
             expiry.addExpiry(endOffset);
-            tickTask.activate();
+        }
+    }
+
+    private void onExpiryConfirmed(long endOffset) {
+        if (!resigned) {
+            changeLogStart(endOffset, 0, null);
         }
     }
 
@@ -300,8 +309,12 @@ public final class Leader implements OutboundStream.Listener {
      * remains open.
      */
     private boolean respondToConfirmationRequests() {
-        return streams.respondToConfirmationRequests(
-                timeNanos -> epochMarkerCommitted && confirmAfter(timeNanos), confirmationTask);
+        return streams.respondToConfirmationRequests(timeNanos -> epochMarkerCommitted && confirmAfter(timeNanos));
+    }
+
+    private void checkConfirmations() {
+        respondToConfirmationRequests();
+        replica.scheduleBarrierCheck();
     }
 
     @Override
@@ -361,6 +374,7 @@ public final class Leader implements OutboundStream.Listener {
             logStart.onEpochMarkerCommitted();
             tickTask.activate();
             adoptFollowerLogStart();
+            respondToConfirmationRequests();
             replica.notifyListeners();
         }
         if (isHigher) {
@@ -393,7 +407,6 @@ public final class Leader implements OutboundStream.Listener {
                             : PartitionError.NOT_LEADER_OR_FOLLOWER);
         }
         pendingAppends.failExpired(nowMs);
-        boolean expiryPending = expiry.confirmExpiry();
         logStart.commitChanges();
 
         PartitionInfo info = replica.getInfo();
@@ -408,7 +421,6 @@ public final class Leader implements OutboundStream.Listener {
         return followersBusy
                 || confirmationPending
                 || completionPending
-                || expiryPending
                 || handover.needsTick()
                 || !pendingAppends.isEmpty()
                 || logStart.hasPendingChanges();

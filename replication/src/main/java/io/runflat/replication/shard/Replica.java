@@ -10,6 +10,7 @@ import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendTimes;
+import io.runflat.replication.Confirmation;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.admission.AppendAdmission;
@@ -171,6 +172,7 @@ final class Replica implements Partition, PartitionLog.Listener {
     }
 
     private void stopRole() {
+        state.failBarrierWaiters();
         Leader previousLeader = leader;
         leader = null;
         if (previousLeader != null) {
@@ -255,6 +257,19 @@ final class Replica implements Partition, PartitionLog.Listener {
     @Override
     public boolean confirmLeadershipAfter(long timeNanos) {
         return leader != null && leader.confirmAfter(timeNanos);
+    }
+
+    @Override
+    public void awaitConfirmation(long timeNanos, long timeoutMs, Consumer<Confirmation> callback) {
+        if (leader == null && follower == null) {
+            callback.accept(Confirmation.ROLE_CHANGED);
+            return;
+        }
+        state.getBarrier(this::confirmAfter).addWaiter(timeNanos, timeoutMs, callback);
+    }
+
+    private boolean confirmAfter(long timeNanos) {
+        return confirmLeadershipAfter(timeNanos) || isFollowerCurrentAt(timeNanos);
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.AppendCallback;
+import io.runflat.replication.Confirmation;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;
 import io.runflat.replication.admission.BatchForwarder;
@@ -27,6 +28,7 @@ import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.repair.PeerReadCache;
 import io.runflat.replication.repair.RangeFetchScheduler;
 import io.runflat.replication.repair.RangeService;
+import io.runflat.replication.state.ReadBarrier;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.state.StepPacer;
@@ -62,6 +64,7 @@ final class ReplicaShard implements Shard {
     private final ReplicationReceivers receivers;
     private final ReplicationSenders senders;
     private final PositionReporter positionReporter;
+    private final ReadBarrier leaseBarrier;
     private final Map<PartitionId, Replica> replicas = new LinkedHashMap<>();
     /** Opens replicas and deletes logs. Each step follows the image of the time at which it runs. */
     private final SlicedWork pendingChanges;
@@ -91,6 +94,13 @@ final class ReplicaShard implements Shard {
         this.receivers = new ReplicationReceivers(context, transport);
         this.senders = new ReplicationSenders(context, this::openStream);
         this.positionReporter = new PositionReporter(context, controller, replicas, logs, index, shardCount);
+        this.leaseBarrier = new ReadBarrier(context, timeNanos -> {
+            boolean isConfirmed = context.hasLeaseFromAfter(timeNanos);
+            if (!isConfirmed) {
+                controller.requestLease();
+            }
+            return isConfirmed;
+        });
         EventLoop loop = context.getLoop();
         transport.registerService(
                 ForwardingMessages.getServiceName(index),
@@ -138,6 +148,11 @@ final class ReplicaShard implements Shard {
     /** Thread-safe. */
     void renewLease(long expiryNanos, long durationNanos) {
         context.renewLease(expiryNanos, durationNanos);
+    }
+
+    @Override
+    public void awaitLease(long timeNanos, long timeoutMs, Consumer<Confirmation> callback) {
+        leaseBarrier.addWaiter(timeNanos, timeoutMs, callback);
     }
 
     @SuppressWarnings("ReferenceEquality") // Images share their unchanged parts.

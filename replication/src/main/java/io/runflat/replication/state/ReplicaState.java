@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a replica that outlives its roles: log, metadata and listeners. The log's committed offset is the high
@@ -39,6 +41,7 @@ public final class ReplicaState {
     private boolean listenersRunning;
 
     private boolean notificationScheduled;
+    private @Nullable ReadBarrier barrier;
 
     public ReplicaState(
             ShardContext shard, DataDirectory directory, LogStore store, PartitionLog log, TopicInfo topic) {
@@ -229,8 +232,30 @@ public final class ReplicaState {
         return listeners;
     }
 
+    /** Creates the barrier with {@code confirmAfter} on first use, since most replicas never need one. */
+    public ReadBarrier getBarrier(LongPredicate confirmAfter) {
+        if (barrier == null) {
+            barrier = new ReadBarrier(shard, confirmAfter);
+        }
+        return barrier;
+    }
+
+    /** See {@link ReadBarrier#scheduleCheck}. */
+    public void scheduleBarrierCheck() {
+        if (barrier != null) {
+            barrier.scheduleCheck();
+        }
+    }
+
+    public void failBarrierWaiters() {
+        if (barrier != null) {
+            barrier.failWaiters();
+        }
+    }
+
     /** Runs the listeners once, after the current event. */
     public void notifyListeners() {
+        scheduleBarrierCheck();
         if (!notificationScheduled && !listeners.isEmpty()) {
             notificationScheduled = true;
             shard.scheduleNotification(this);

@@ -4,7 +4,9 @@ import io.runflat.common.EventLoop;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,10 @@ public final class ShardContext {
     private final long maxCatchUpBytes;
     private final StepPacer handoverPacer = new StepPacer(/* growthFactor= */ 5, /* lastStep= */ 3);
     private final ArrayDeque<ReplicaState> changedReplicas = new ArrayDeque<>();
+    private final Set<ReadBarrier> waitingBarriers = new LinkedHashSet<>();
+    private final ArrayDeque<ReadBarrier> changedBarriers = new ArrayDeque<>();
     private final CoalescedTask notification;
+    private final ReadBarrier leaseBarrier;
     private ClusterImage image = ClusterImage.EMPTY;
     private long brokerEpoch = NOT_REGISTERED;
     private long followerDelayNanos;
@@ -43,6 +48,7 @@ public final class ShardContext {
     private volatile long leaseDurationNanos;
 
     private volatile long longTransferExpiryMs = Long.MIN_VALUE;
+    private volatile boolean hasWaitingBarriers;
     private volatile boolean readsStopped;
     private volatile boolean isolated;
     private volatile FollowerDelayListener delayListener = (_, _) -> {};
@@ -61,6 +67,7 @@ public final class ShardContext {
         this.leaseExpiryNanos = loop.getClock().getMonotonicNanos();
         this.ticker = new Ticker(loop);
         this.notification = new CoalescedTask(loop, this::notifyListeners);
+        this.leaseBarrier = new ReadBarrier(this, this::hasLeaseFromAfter);
     }
 
     public int getBrokerId() {
@@ -126,6 +133,14 @@ public final class ShardContext {
     public void renewLease(long expiryNanos, long durationNanos) {
         leaseDurationNanos = Math.max(leaseDurationNanos, durationNanos);
         leaseExpiryNanos = expiryNanos;
+        if (hasWaitingBarriers) {
+            loop.execute(() -> waitingBarriers.forEach(ReadBarrier::scheduleCheck));
+        }
+    }
+
+    /** Waits for {@link #hasLeaseFromAfter} with the periodic heartbeats. */
+    public ReadBarrier getLeaseBarrier() {
+        return leaseBarrier;
     }
 
     public long getLeaseDurationMs() {
@@ -226,7 +241,25 @@ public final class ShardContext {
         notification.requestRun();
     }
 
+    void addWaitingBarrier(ReadBarrier barrier) {
+        waitingBarriers.add(barrier);
+        hasWaitingBarriers = true;
+    }
+
+    void removeWaitingBarrier(ReadBarrier barrier) {
+        waitingBarriers.remove(barrier);
+        hasWaitingBarriers = !waitingBarriers.isEmpty();
+    }
+
+    void scheduleBarrierCheck(ReadBarrier barrier) {
+        changedBarriers.add(barrier);
+        notification.requestRun();
+    }
+
     private void notifyListeners() {
+        for (int remaining = changedBarriers.size(); remaining > 0; remaining--) {
+            changedBarriers.remove().completeConfirmedWaiters();
+        }
         for (int remaining = changedReplicas.size(); remaining > 0; remaining--) {
             changedReplicas.remove().runListeners();
         }

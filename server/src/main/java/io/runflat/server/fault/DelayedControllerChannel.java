@@ -36,6 +36,11 @@ record DelayedControllerChannel(ControllerChannel delegate, LongSupplier delayMs
                 (remainingMs, onResponse) -> delegate.forward(request, origin, remainingMs, callbackLoop, onResponse));
     }
 
+    @Override
+    public void requestLease() {
+        delegate.requestLease();
+    }
+
     private <R> void sendAfterDelay(
             ControllerRequest<R> request,
             long timeoutMs,
