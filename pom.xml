@@ -27,6 +27,7 @@
     <module>lifecycle</module>
     <module>controller</module>
     <module>replication</module>
+    <module>coordinator</module>
     <module>groups</module>
     <module>kafka</module>
     <module>server</module>
@@ -104,6 +105,11 @@
       <dependency>
         <groupId>io.runflat</groupId>
         <artifactId>runflat-replication</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.runflat</groupId>
+        <artifactId>runflat-coordinator</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

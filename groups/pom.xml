@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.runflat</groupId>
-      <artifactId>runflat-replication</artifactId>
+      <artifactId>runflat-coordinator</artifactId>
     </dependency>
     <dependency>
       <groupId>io.runflat</groupId>

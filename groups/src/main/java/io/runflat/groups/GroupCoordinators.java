@@ -3,6 +3,7 @@ package io.runflat.groups;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.RequestOrigin;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.LateCommitFilter.Write;
 import io.runflat.groups.listing.GroupLister;
 import io.runflat.groups.logstart.LogStartLookup;
@@ -10,7 +11,6 @@ import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.CoordinatorLookup;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupDescription;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupOffsets;
@@ -125,7 +125,8 @@ public final class GroupCoordinators {
         routeRequest(groupId, _ -> callback.run(), _ -> callback.run());
     }
 
-    public void sendHeartbeat(String groupId, MemberIdentity member, int generation, Consumer<GroupError> callback) {
+    public void sendHeartbeat(
+            String groupId, MemberIdentity member, int generation, Consumer<CoordinatorError> callback) {
         submitMemberRequest(
                 groupId,
                 (leader, reply) -> reply.accept(leader.groups().processHeartbeat(groupId, member, generation)),
@@ -185,7 +186,7 @@ public final class GroupCoordinators {
                     callback.accept(
                             isComplete
                                     ? offsets.replaceOffsets(startOffsets, this::findFirstLeaderEpoch)
-                                    : GroupOffsets.createFailure(GroupError.COORDINATOR_LOAD_IN_PROGRESS));
+                                    : GroupOffsets.createFailure(CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS));
                 });
             }
         });
@@ -208,7 +209,7 @@ public final class GroupCoordinators {
             RequestOrigin origin,
             Consumer<ItemErrors<PartitionId>> callback) {
         if (groupId.isEmpty()) {
-            rejectRequest(GroupError.INVALID_GROUP_ID, error -> callback.accept(ItemErrors.createUniform(error)));
+            rejectRequest(CoordinatorError.INVALID_GROUP_ID, error -> callback.accept(ItemErrors.createUniform(error)));
             return;
         }
         submitWrite(
@@ -227,7 +228,7 @@ public final class GroupCoordinators {
     }
 
     /** Deletes an empty group with its offsets. */
-    public void deleteGroup(String groupId, RequestOrigin origin, Consumer<GroupError> callback) {
+    public void deleteGroup(String groupId, RequestOrigin origin, Consumer<CoordinatorError> callback) {
         submitWrite(
                 Write.createDeletion(groupId, OffsetResources.createGroupDeletion(groupId), origin),
                 (leader, reply) -> leader.groups().deleteGroup(groupId, reply),
@@ -255,7 +256,7 @@ public final class GroupCoordinators {
         submitPartitionRequest(
                 partitionId,
                 (leader, reply) -> reply.accept(new GroupListing(
-                        GroupError.NONE, includeGroups ? leader.groups().listGroups() : List.of())),
+                        CoordinatorError.NONE, includeGroups ? leader.groups().listGroups() : List.of())),
                 GroupListing::createFailure,
                 callback);
     }
@@ -263,11 +264,11 @@ public final class GroupCoordinators {
     /** The empty group ID may hold offsets, which old clients commit by default, but no members. */
     private <T> void submitMemberRequest(
             String groupId,
-            BiConsumer<Leadership, Consumer<T>> request,
-            Function<GroupError, T> createFailure,
+            BiConsumer<GroupLeadership, Consumer<T>> request,
+            Function<CoordinatorError, T> createFailure,
             Consumer<T> callback) {
         if (groupId.isEmpty()) {
-            rejectRequest(GroupError.INVALID_GROUP_ID, error -> callback.accept(createFailure.apply(error)));
+            rejectRequest(CoordinatorError.INVALID_GROUP_ID, error -> callback.accept(createFailure.apply(error)));
         } else {
             submitRequest(groupId, request, createFailure, callback);
         }
@@ -275,8 +276,8 @@ public final class GroupCoordinators {
 
     private <T> void submitRequest(
             String groupId,
-            BiConsumer<Leadership, Consumer<T>> request,
-            Function<GroupError, T> createFailure,
+            BiConsumer<GroupLeadership, Consumer<T>> request,
+            Function<CoordinatorError, T> createFailure,
             Consumer<T> callback) {
         submitPartitionRequest(
                 OffsetsTopic.findPartitionId(shards.getImage(), groupId), request, createFailure, callback);
@@ -284,8 +285,8 @@ public final class GroupCoordinators {
 
     private <T> void submitPartitionRequest(
             @Nullable PartitionId partitionId,
-            BiConsumer<Leadership, Consumer<T>> request,
-            Function<GroupError, T> createFailure,
+            BiConsumer<GroupLeadership, Consumer<T>> request,
+            Function<CoordinatorError, T> createFailure,
             Consumer<T> callback) {
         long arrivalNanos = shards.getShards().getFirst().getLoop().getClock().getMonotonicNanos();
         routeToPartition(
@@ -296,8 +297,8 @@ public final class GroupCoordinators {
 
     private <T> void submitWrite(
             Write write,
-            BiConsumer<Leadership, Consumer<T>> request,
-            Function<GroupError, T> createFailure,
+            BiConsumer<GroupLeadership, Consumer<T>> request,
+            Function<CoordinatorError, T> createFailure,
             Consumer<T> callback) {
         routeRequest(
                 write.groupId(),
@@ -305,14 +306,17 @@ public final class GroupCoordinators {
                 error -> callback.accept(createFailure.apply(error)));
     }
 
-    private void routeRequest(String groupId, Consumer<GroupCoordinator> request, Consumer<GroupError> onRejected) {
+    private void routeRequest(
+            String groupId, Consumer<GroupCoordinator> request, Consumer<CoordinatorError> onRejected) {
         routeToPartition(OffsetsTopic.findPartitionId(shards.getImage(), groupId), request, onRejected);
     }
 
     private void routeToPartition(
-            @Nullable PartitionId partitionId, Consumer<GroupCoordinator> request, Consumer<GroupError> onRejected) {
+            @Nullable PartitionId partitionId,
+            Consumer<GroupCoordinator> request,
+            Consumer<CoordinatorError> onRejected) {
         if (partitionId == null) {
-            rejectRequest(GroupError.NOT_COORDINATOR, onRejected);
+            rejectRequest(CoordinatorError.NOT_COORDINATOR, onRejected);
             return;
         }
         Shard shard = shards.getShard(partitionId);
@@ -320,14 +324,14 @@ public final class GroupCoordinators {
             GroupCoordinator coordinator =
                     coordinatorsByShard.get(shard.getIndex()).findCoordinator(partitionId);
             if (coordinator == null) {
-                onRejected.accept(GroupError.NOT_COORDINATOR);
+                onRejected.accept(CoordinatorError.NOT_COORDINATOR);
             } else {
                 request.accept(coordinator);
             }
         });
     }
 
-    private void rejectRequest(GroupError error, Consumer<GroupError> onRejected) {
+    private void rejectRequest(CoordinatorError error, Consumer<CoordinatorError> onRejected) {
         shards.getShards().getFirst().getLoop().execute(() -> onRejected.accept(error));
     }
 }

@@ -6,11 +6,14 @@ import io.runflat.control.ordering.ChangeHistory;
 import io.runflat.control.ordering.ChangeHistory.Decision;
 import io.runflat.control.ordering.ResourceAccess;
 import io.runflat.control.protocol.RequestOrigin;
-import io.runflat.groups.log.GroupLogReplayer;
-import io.runflat.groups.log.LogEntry.Change;
+import io.runflat.coordinator.CoordinatorError;
+import io.runflat.coordinator.Entry.Change;
+import io.runflat.coordinator.LogReplayer;
+import io.runflat.groups.log.GroupStore;
+import io.runflat.groups.log.LogEntry;
+import io.runflat.groups.log.LogEntry.GroupChange;
 import io.runflat.groups.log.LogEntry.Membership;
 import io.runflat.groups.log.StoredGroup;
-import io.runflat.groups.model.GroupError;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,7 +29,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps a commit or deletion of offsets that its client has abandoned from overwriting a later one, by the rule of
  * {@link ChangeHistory}. Owned by the shard's event loop.
  */
-final class LateCommitFilter {
+final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
+    private static final int NO_LEADER_EPOCH = -1;
+
     /** For deleted and new offsets. */
     private static final int MIN_HISTORY_CAPACITY = 4_096;
 
@@ -44,11 +49,11 @@ final class LateCommitFilter {
     private static final class QueuedWrite {
         final Write write;
         final Runnable onAdmitted;
-        final Consumer<GroupError> onRejected;
+        final Consumer<CoordinatorError> onRejected;
         boolean isHeld;
         long holdStartNanos;
 
-        QueuedWrite(Write write, Runnable onAdmitted, Consumer<GroupError> onRejected) {
+        QueuedWrite(Write write, Runnable onAdmitted, Consumer<CoordinatorError> onRejected) {
             this.write = write;
             this.onAdmitted = onAdmitted;
             this.onRejected = onRejected;
@@ -56,8 +61,8 @@ final class LateCommitFilter {
     }
 
     private final EventLoop loop;
-    private final GroupLogReplayer replayer;
-    private final Supplier<GroupError> checkCoordinator;
+    private final LogReplayer<GroupChange, GroupStore> replayer;
+    private final Supplier<CoordinatorError> checkCoordinator;
     private final long maxHoldNanos;
     private final ChangeHistory history = new ChangeHistory();
 
@@ -68,10 +73,16 @@ final class LateCommitFilter {
     private final Map<Long, List<QueuedWrite>> heldWrites = new HashMap<>();
 
     private @Nullable Write runningWrite;
-    private int lastWriteEpoch = GroupLogReplayer.NO_LEADER_EPOCH;
+    private int lastWriteEpoch = NO_LEADER_EPOCH;
 
-    /** @param checkCoordinator replays the log, and returns {@link GroupError#NONE} if this replica can then write */
-    LateCommitFilter(EventLoop loop, GroupLogReplayer replayer, Supplier<GroupError> checkCoordinator, int maxHoldMs) {
+    /**
+     * @param checkCoordinator replays the log, and returns {@link CoordinatorError#NONE} if this replica can then write
+     */
+    LateCommitFilter(
+            EventLoop loop,
+            LogReplayer<GroupChange, GroupStore> replayer,
+            Supplier<CoordinatorError> checkCoordinator,
+            int maxHoldMs) {
         this.loop = loop;
         this.replayer = replayer;
         this.checkCoordinator = checkCoordinator;
@@ -79,7 +90,7 @@ final class LateCommitFilter {
     }
 
     /** Runs exactly one of the two actions. {@code onAdmitted} must append its change inline. */
-    void submitWrite(Write write, Runnable onAdmitted, Consumer<GroupError> onRejected) {
+    void submitWrite(Write write, Runnable onAdmitted, Consumer<CoordinatorError> onRejected) {
         long connectionId = write.origin().connectionId();
         Queue<QueuedWrite> queue = queues.computeIfAbsent(connectionId, _ -> new ArrayDeque<>());
         queue.add(new QueuedWrite(write, onAdmitted, onRejected));
@@ -89,7 +100,7 @@ final class LateCommitFilter {
     }
 
     /** Call for each change that this replica appends. A write that the group rejects appends none. */
-    void recordAppend(Change change) {
+    void recordAppend(Change<GroupChange> change) {
         lastWriteEpoch = change.leaderEpoch();
         if (change.change() instanceof Membership membership) {
             StoredGroup stored = replayer.getStore().findGroup(membership.groupId());
@@ -110,18 +121,28 @@ final class LateCommitFilter {
         }
     }
 
-    /** See {@link GroupLogReplayer#setOffsetChangeListener}. Only the appending coordinator keeps the resources. */
-    void recordReplay(int leaderEpoch) {
-        if (leaderEpoch != lastWriteEpoch || leaderEpoch == GroupLogReplayer.NO_LEADER_EPOCH) {
+    /** Only the appending coordinator keeps the resources of a change. */
+    @Override
+    public void onChangeApplied(Change<GroupChange> change) {
+        boolean changesOffsets = switch (change.change()) {
+            case LogEntry.OffsetCommit _, LogEntry.OffsetDeletion _, LogEntry.GroupDeletion _ -> true;
+            default -> false;
+        };
+        if (changesOffsets && change.leaderEpoch() != lastWriteEpoch) {
             history.recordChangeOfAllResources(AdminChange.UNKNOWN_CONNECTION_ID, getNowNanos());
         }
+    }
+
+    @Override
+    public void onSnapshotLoaded() {
+        history.recordChangeOfAllResources(AdminChange.UNKNOWN_CONNECTION_ID, getNowNanos());
     }
 
     private void drainQueue(long connectionId, Queue<QueuedWrite> queue) {
         while (!queue.isEmpty()) {
             QueuedWrite queued = queue.element();
-            GroupError error = checkCoordinator.get();
-            Decision decision = error == GroupError.NONE ? decideWrite(queued) : Decision.REJECT;
+            CoordinatorError error = checkCoordinator.get();
+            Decision decision = error == CoordinatorError.NONE ? decideWrite(queued) : Decision.REJECT;
             if (decision == Decision.AWAIT_CONFIRMATION) {
                 holdWrite(queued, () -> drainQueue(connectionId, queue));
                 return;
@@ -132,7 +153,8 @@ final class LateCommitFilter {
                 queued.onAdmitted.run();
                 runningWrite = null;
             } else {
-                queued.onRejected.accept(error == GroupError.NONE ? GroupError.COORDINATOR_NOT_AVAILABLE : error);
+                queued.onRejected.accept(
+                        error == CoordinatorError.NONE ? CoordinatorError.COORDINATOR_NOT_AVAILABLE : error);
             }
             queue.remove();
         }

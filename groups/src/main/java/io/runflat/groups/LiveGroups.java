@@ -2,17 +2,18 @@ package io.runflat.groups;
 
 import io.runflat.common.ClusterClock;
 import io.runflat.common.EventLoop;
-import io.runflat.groups.log.GroupLogReplayer;
+import io.runflat.coordinator.CoordinatorError;
+import io.runflat.coordinator.LogReplayer;
+import io.runflat.coordinator.LogWriter;
 import io.runflat.groups.log.GroupStore;
 import io.runflat.groups.log.HeapEstimates;
+import io.runflat.groups.log.LogEntry.GroupChange;
 import io.runflat.groups.log.LogEntry.GroupDeletion;
-import io.runflat.groups.log.LogWriter;
 import io.runflat.groups.log.StoredGroup;
 import io.runflat.groups.membership.Group;
 import io.runflat.groups.membership.GroupContext;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupDescription;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupState;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LiveGroups {
     private final SortedMap<String, Group> groups = new TreeMap<>();
-    private final GroupLogReplayer replayer;
+    private final LogReplayer<GroupChange, GroupStore> replayer;
     private final GroupContext context;
 
     /** Requires a replayer that is caught up, as do all requests. */
@@ -49,8 +50,8 @@ final class LiveGroups {
             EventLoop loop,
             ClusterClock clock,
             RandomGenerator random,
-            GroupLogReplayer replayer,
-            LogWriter writer) {
+            LogReplayer<GroupChange, GroupStore> replayer,
+            LogWriter<GroupChange> writer) {
         this.replayer = replayer;
         this.context = new GroupContext(config, memory, loop, clock, random, writer);
         for (StoredGroup stored : replayer.getStore().getGroups()) {
@@ -74,12 +75,12 @@ final class LiveGroups {
         if (sessionTimeoutMs < context.config().minSessionTimeoutMs()
                 || sessionTimeoutMs > context.config().maxSessionTimeoutMs()) {
             callback.accept(JoinResult.createFailure(
-                    GroupError.INVALID_SESSION_TIMEOUT, request.member().memberId()));
+                    CoordinatorError.INVALID_SESSION_TIMEOUT, request.member().memberId()));
         } else if (!hasGroup(request.groupId())
                 && !context.memory()
                         .admitGrowth(
                                 HeapEstimates.estimateMember(request.member().instanceId(), request.profile()), true)) {
-            callback.accept(JoinResult.createFailure(GroupError.GROUP_MAX_SIZE_REACHED, ""));
+            callback.accept(JoinResult.createFailure(CoordinatorError.GROUP_MAX_SIZE_REACHED, ""));
         } else {
             groups.computeIfAbsent(request.groupId(), this::createGroup).processJoin(request, callback);
         }
@@ -88,15 +89,15 @@ final class LiveGroups {
     void syncGroup(SyncRequest request, Consumer<SyncResult> callback) {
         Group group = groups.get(request.groupId());
         if (group == null) {
-            callback.accept(SyncResult.createFailure(GroupError.UNKNOWN_MEMBER_ID));
+            callback.accept(SyncResult.createFailure(CoordinatorError.UNKNOWN_MEMBER_ID));
         } else {
             group.processSync(request, callback);
         }
     }
 
-    GroupError processHeartbeat(String groupId, MemberIdentity member, int generation) {
+    CoordinatorError processHeartbeat(String groupId, MemberIdentity member, int generation) {
         Group group = groups.get(groupId);
-        return group == null ? GroupError.UNKNOWN_MEMBER_ID : group.processHeartbeat(member, generation);
+        return group == null ? CoordinatorError.UNKNOWN_MEMBER_ID : group.processHeartbeat(member, generation);
     }
 
     ItemErrors<MemberIdentity> leaveGroup(String groupId, List<MemberIdentity> members) {
@@ -104,9 +105,9 @@ final class LiveGroups {
         if (group != null) {
             return group.processLeave(members);
         }
-        Map<MemberIdentity, GroupError> rejected = new HashMap<>();
-        members.forEach(member -> rejected.put(member, GroupError.UNKNOWN_MEMBER_ID));
-        return new ItemErrors<>(GroupError.NONE, rejected);
+        Map<MemberIdentity, CoordinatorError> rejected = new HashMap<>();
+        members.forEach(member -> rejected.put(member, CoordinatorError.UNKNOWN_MEMBER_ID));
+        return new ItemErrors<>(CoordinatorError.NONE, rejected);
     }
 
     GroupDescription describeGroup(String groupId) {
@@ -116,9 +117,9 @@ final class LiveGroups {
         }
         StoredGroup stored = replayer.getStore().findGroup(groupId);
         return stored == null
-                ? GroupDescription.createFailure(GroupError.GROUP_ID_NOT_FOUND)
+                ? GroupDescription.createFailure(CoordinatorError.GROUP_ID_NOT_FOUND)
                 : new GroupDescription(
-                        GroupError.NONE,
+                        CoordinatorError.NONE,
                         GroupState.EMPTY,
                         stored.getMembership().protocolType(),
                         "",
@@ -139,15 +140,15 @@ final class LiveGroups {
         return entries;
     }
 
-    void deleteGroup(String groupId, Consumer<GroupError> callback) {
+    void deleteGroup(String groupId, Consumer<CoordinatorError> callback) {
         Group group = groups.get(groupId);
         if (!hasGroup(groupId)) {
-            callback.accept(GroupError.GROUP_ID_NOT_FOUND);
+            callback.accept(CoordinatorError.GROUP_ID_NOT_FOUND);
         } else if (group != null && group.getState() != GroupState.EMPTY) {
-            callback.accept(GroupError.NON_EMPTY_GROUP);
+            callback.accept(CoordinatorError.NON_EMPTY_GROUP);
         } else {
             context.writer().writeChange(new GroupDeletion(groupId), error -> {
-                if (error == GroupError.NONE && group != null && group.getState() == GroupState.EMPTY) {
+                if (error == CoordinatorError.NONE && group != null && group.getState() == GroupState.EMPTY) {
                     removeGroup(group);
                 }
                 callback.accept(error);

@@ -5,20 +5,22 @@ import io.runflat.common.ClusterClock;
 import io.runflat.common.ClusterTime;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
-import io.runflat.groups.log.GroupLogReplayer;
+import io.runflat.coordinator.CoordinatorError;
+import io.runflat.coordinator.LogReplayer;
+import io.runflat.coordinator.LogWriter;
+import io.runflat.groups.log.GroupStore;
 import io.runflat.groups.log.LogEntry.Expiration;
 import io.runflat.groups.log.LogEntry.ExpiredOffset;
+import io.runflat.groups.log.LogEntry.GroupChange;
 import io.runflat.groups.log.LogEntry.Membership;
 import io.runflat.groups.log.LogEntry.OffsetCommit;
 import io.runflat.groups.log.LogEntry.OffsetDeletion;
 import io.runflat.groups.log.LogEntry.RetentionRestart;
 import io.runflat.groups.log.LogEntry.StoredOffset;
-import io.runflat.groups.log.LogWriter;
 import io.runflat.groups.log.StoredGroup;
 import io.runflat.groups.membership.Group;
 import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.GroupConfig;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupState;
 import io.runflat.groups.model.ItemErrors;
@@ -44,8 +46,8 @@ final class OffsetManager {
     private final GroupMemory memory;
     private final Shard shard;
     private final ClusterClock clock;
-    private final GroupLogReplayer replayer;
-    private final LogWriter writer;
+    private final LogReplayer<GroupChange, GroupStore> replayer;
+    private final LogWriter<GroupChange> writer;
     private final LiveGroups liveGroups;
 
     OffsetManager(
@@ -53,8 +55,8 @@ final class OffsetManager {
             GroupMemory memory,
             Shard shard,
             ClusterClock clock,
-            GroupLogReplayer replayer,
-            LogWriter writer,
+            LogReplayer<GroupChange, GroupStore> replayer,
+            LogWriter<GroupChange> writer,
             LiveGroups liveGroups) {
         this.config = config;
         this.memory = memory;
@@ -66,28 +68,28 @@ final class OffsetManager {
     }
 
     void commitOffsets(CommitRequest request, Consumer<ItemErrors<PartitionId>> callback) {
-        GroupError admission = admitCommit(request);
-        if (admission != GroupError.NONE) {
+        CoordinatorError admission = admitCommit(request);
+        if (admission != CoordinatorError.NONE) {
             callback.accept(ItemErrors.createUniform(admission));
             return;
         }
         long nowMs = clock.estimateWriteTimeMs();
-        Map<PartitionId, GroupError> rejected = new HashMap<>();
+        Map<PartitionId, CoordinatorError> rejected = new HashMap<>();
         List<StoredOffset> accepted = new ArrayList<>();
         request.offsets().forEach((partitionId, offset) -> {
             if (ByteBufUtil.utf8Bytes(offset.metadata()) > config.maxOffsetMetadataBytes()) {
-                rejected.put(partitionId, GroupError.OFFSET_METADATA_TOO_LARGE);
+                rejected.put(partitionId, CoordinatorError.OFFSET_METADATA_TOO_LARGE);
             } else {
                 accepted.add(new StoredOffset(partitionId, offset, nowMs, request.retentionMs()));
             }
         });
         if (accepted.isEmpty()) {
-            callback.accept(new ItemErrors<>(GroupError.NONE, rejected));
+            callback.accept(new ItemErrors<>(CoordinatorError.NONE, rejected));
             return;
         }
         rejectNewOffsetsAtLimit(request.groupId(), accepted, rejected);
         if (accepted.isEmpty()) {
-            callback.accept(new ItemErrors<>(GroupError.MESSAGE_TOO_LARGE, rejected));
+            callback.accept(new ItemErrors<>(CoordinatorError.MESSAGE_TOO_LARGE, rejected));
         } else {
             writeCommit(
                     new OffsetCommit(request.groupId(), accepted),
@@ -97,14 +99,14 @@ final class OffsetManager {
 
     /** Moves the group's new partitions from {@code offsets} to {@code rejected} unless the whole commit fits. */
     private void rejectNewOffsetsAtLimit(
-            String groupId, List<StoredOffset> offsets, Map<PartitionId, GroupError> rejected) {
+            String groupId, List<StoredOffset> offsets, Map<PartitionId, CoordinatorError> rejected) {
         StoredGroup stored = replayer.getStore().findGroup(groupId);
         long growthBytes = StoredGroup.estimateGrowth(stored, new OffsetCommit(groupId, offsets));
         if (!memory.admitGrowth(growthBytes, !liveGroups.hasGroup(groupId))) {
             offsets.removeIf(offset -> {
                 boolean isNew = stored == null || !stored.hasOffset(offset.partitionId());
                 if (isNew) {
-                    rejected.put(offset.partitionId(), GroupError.MESSAGE_TOO_LARGE);
+                    rejected.put(offset.partitionId(), CoordinatorError.MESSAGE_TOO_LARGE);
                 }
                 return isNew;
             });
@@ -112,10 +114,10 @@ final class OffsetManager {
     }
 
     /** The growth is reserved until the store has it, so that concurrent commits cannot pass the limit together. */
-    private void writeCommit(OffsetCommit commit, Consumer<GroupError> callback) {
+    private void writeCommit(OffsetCommit commit, Consumer<CoordinatorError> callback) {
         long growthBytes = StoredGroup.estimateGrowth(replayer.getStore().findGroup(commit.groupId()), commit);
         if (!memory.admitUpdate(growthBytes)) {
-            callback.accept(GroupError.MESSAGE_TOO_LARGE);
+            callback.accept(CoordinatorError.MESSAGE_TOO_LARGE);
             return;
         }
         GroupMemory.Reservation growth = memory.reserveBytes(Math.max(growthBytes, 0));
@@ -128,20 +130,20 @@ final class OffsetManager {
     void deleteOffsets(String groupId, List<PartitionId> partitions, Consumer<ItemErrors<PartitionId>> callback) {
         Group group = liveGroups.findGroup(groupId);
         if (!liveGroups.hasGroup(groupId)) {
-            callback.accept(ItemErrors.createUniform(GroupError.GROUP_ID_NOT_FOUND));
+            callback.accept(ItemErrors.createUniform(CoordinatorError.GROUP_ID_NOT_FOUND));
             return;
         }
         if (group != null && !group.hasKnownSubscriptions()) {
-            callback.accept(ItemErrors.createUniform(GroupError.NON_EMPTY_GROUP));
+            callback.accept(ItemErrors.createUniform(CoordinatorError.NON_EMPTY_GROUP));
             return;
         }
         Predicate<String> subscribed = group == null ? _ -> false : group.getSubscriptionFilter();
-        Map<PartitionId, GroupError> rejected = new HashMap<>();
+        Map<PartitionId, CoordinatorError> rejected = new HashMap<>();
         List<PartitionId> accepted = new ArrayList<>();
         for (PartitionId partitionId : partitions) {
             TopicInfo topic = shard.getImage().topics().get(partitionId.topicId());
             if (topic != null && subscribed.test(topic.name())) {
-                rejected.put(partitionId, GroupError.GROUP_SUBSCRIBED_TO_TOPIC);
+                rejected.put(partitionId, CoordinatorError.GROUP_SUBSCRIBED_TO_TOPIC);
             } else {
                 accepted.add(partitionId);
             }
@@ -202,14 +204,16 @@ final class OffsetManager {
         }
     }
 
-    private GroupError admitCommit(CommitRequest request) {
+    private CoordinatorError admitCommit(CommitRequest request) {
         Group group = liveGroups.findGroup(request.groupId());
         if (group != null) {
             return group.admitCommit(request.member(), request.generation());
         }
         if (request.generation() < 0) {
-            return GroupError.NONE;
+            return CoordinatorError.NONE;
         }
-        return liveGroups.hasGroup(request.groupId()) ? GroupError.UNKNOWN_MEMBER_ID : GroupError.ILLEGAL_GENERATION;
+        return liveGroups.hasGroup(request.groupId())
+                ? CoordinatorError.UNKNOWN_MEMBER_ID
+                : CoordinatorError.ILLEGAL_GENERATION;
     }
 }

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordBatches;
-import io.runflat.groups.model.GroupError;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.GroupOffsets;
 import io.runflat.groups.model.GroupState;
@@ -38,12 +38,12 @@ class FailoverTest {
 
         cluster.moveCoordinator(1);
         cluster.runForMs(SESSION_TIMEOUT_MS - 1_000);
-        assertThat(first.sendHeartbeat()).isEqualTo(GroupError.NONE);
+        assertThat(first.sendHeartbeat()).isEqualTo(CoordinatorError.NONE);
         assertThat(second.joinGroup().generation()).isEqualTo(1);
         assertThat(second.syncGroup().assignment()).asString(UTF_8).isEqualTo(second.memberId);
         assertThat(log.replicas.get(1).readCount).isEqualTo(readCount);
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 5L));
-        assertThat(cluster.fetchFromBroker(0).error()).isEqualTo(GroupError.NOT_COORDINATOR);
+        assertThat(cluster.fetchFromBroker(0).error()).isEqualTo(CoordinatorError.NOT_COORDINATOR);
     }
 
     @Test
@@ -61,7 +61,7 @@ class FailoverTest {
         var join = first.startJoin();
         cluster.runForMs(10);
         cluster.moveCoordinator(newLeader);
-        assertThat(join.getNow(null).error()).isEqualTo(GroupError.NOT_COORDINATOR);
+        assertThat(join.getNow(null).error()).isEqualTo(CoordinatorError.NOT_COORDINATOR);
     }
 
     @Test
@@ -69,16 +69,16 @@ class FailoverTest {
         var join = first.startJoin();
         cluster.runForMs(10);
         log.replicas.getFirst().close();
-        assertThat(cluster.awaitResult(join).error()).isEqualTo(GroupError.NOT_COORDINATOR);
-        assertThat(cluster.commitOffset(ORDERS_0, 1)).isEqualTo(GroupError.NOT_COORDINATOR);
+        assertThat(cluster.awaitResult(join).error()).isEqualTo(CoordinatorError.NOT_COORDINATOR);
+        assertThat(cluster.commitOffset(ORDERS_0, 1)).isEqualTo(CoordinatorError.NOT_COORDINATOR);
     }
 
     @Test
     void servesNothingBeforeMarkerIsCommitted() {
         electLeaderThatMissedTheCommitOf(5);
-        assertThat(cluster.fetchFromBroker(1).error()).isEqualTo(GroupError.COORDINATOR_LOAD_IN_PROGRESS);
+        assertThat(cluster.fetchFromBroker(1).error()).isEqualTo(CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS);
         GroupListing listing = cluster.listGroups(1);
-        assertThat(listing.error()).isEqualTo(GroupError.COORDINATOR_LOAD_IN_PROGRESS);
+        assertThat(listing.error()).isEqualTo(CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS);
         log.commitAll();
         log.resumeCommits();
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 5L));
@@ -90,7 +90,7 @@ class FailoverTest {
         log.replicas.get(1).readStatus = status;
         cluster.commitOffset(ORDERS_0, 5);
         cluster.moveCoordinator(1);
-        assertThat(cluster.fetchFromBroker(1).error()).isEqualTo(GroupError.COORDINATOR_LOAD_IN_PROGRESS);
+        assertThat(cluster.fetchFromBroker(1).error()).isEqualTo(CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS);
         log.replicas.get(1).readStatus = ReadStatus.OK;
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 5L));
     }
@@ -103,7 +103,7 @@ class FailoverTest {
         log.batches.getLast().setByte(formatVersionIndex, 2);
         int brokerId = cluster.addBroker();
         cluster.moveCoordinator(brokerId);
-        assertThat(cluster.fetchFromBroker(brokerId).error()).isEqualTo(GroupError.COORDINATOR_LOAD_IN_PROGRESS);
+        assertThat(cluster.fetchFromBroker(brokerId).error()).isEqualTo(CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS);
     }
 
     @Test
@@ -112,7 +112,7 @@ class FailoverTest {
         log.replicas.getFirst().frozen = true;
         cluster.moveCoordinator(1);
         cluster.commitOffset(ORDERS_0, 6);
-        assertThat(cluster.fetchFromBroker(0).error()).isEqualTo(GroupError.COORDINATOR_NOT_AVAILABLE);
+        assertThat(cluster.fetchFromBroker(0).error()).isEqualTo(CoordinatorError.COORDINATOR_NOT_AVAILABLE);
     }
 
     @Test
@@ -120,7 +120,7 @@ class FailoverTest {
         cluster.commitOffset(ORDERS_0, 5);
         log.appendError = PartitionError.NOT_ENOUGH_REPLICAS;
 
-        assertThat(cluster.commitOffset(ORDERS_0, 6)).isEqualTo(GroupError.COORDINATOR_NOT_AVAILABLE);
+        assertThat(cluster.commitOffset(ORDERS_0, 6)).isEqualTo(CoordinatorError.COORDINATOR_NOT_AVAILABLE);
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 5L));
     }
 
@@ -145,7 +145,7 @@ class FailoverTest {
         cluster.runForMs(100);
         assertThat(commit).isNotDone();
         log.completeAppends(PartitionError.REQUEST_TIMED_OUT);
-        assertThat(cluster.awaitResult(commit).error()).isEqualTo(GroupError.COORDINATOR_NOT_AVAILABLE);
+        assertThat(cluster.awaitResult(commit).error()).isEqualTo(CoordinatorError.COORDINATOR_NOT_AVAILABLE);
 
         log.commitAll();
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 5L));
@@ -159,7 +159,7 @@ class FailoverTest {
         cluster.runForMs(10);
         log.resumeCommits();
         cluster.moveCoordinator(1);
-        assertThat(cluster.awaitResult(commit).error()).isEqualTo(GroupError.NOT_COORDINATOR);
+        assertThat(cluster.awaitResult(commit).error()).isEqualTo(CoordinatorError.NOT_COORDINATOR);
         cluster.moveCoordinator(0);
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 5L));
     }
@@ -223,7 +223,7 @@ class FailoverTest {
         cluster.moveCoordinator(2);
         cluster.commitOffset(ORDERS_0, 6);
 
-        assertThat(cluster.fetchFromBroker(1).error()).isEqualTo(GroupError.COORDINATOR_NOT_AVAILABLE);
+        assertThat(cluster.fetchFromBroker(1).error()).isEqualTo(CoordinatorError.COORDINATOR_NOT_AVAILABLE);
     }
 
     @Test

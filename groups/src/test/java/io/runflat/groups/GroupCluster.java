@@ -12,11 +12,11 @@ import io.runflat.control.protocol.ControllerRequest;
 import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.control.protocol.Outcome;
 import io.runflat.control.protocol.RequestOrigin;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.CommittedOffset;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupDescription;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.GroupOffsets;
 import io.runflat.groups.model.ItemErrors;
@@ -282,7 +282,7 @@ public final class GroupCluster {
         return startCommit(createCommit(MemberIdentity.NONE, -1, partitionId, offset));
     }
 
-    GroupError commitOffset(PartitionId partitionId, long offset) {
+    CoordinatorError commitOffset(PartitionId partitionId, long offset) {
         return awaitResult(startCommit(partitionId, offset)).getError(partitionId);
     }
 
@@ -302,7 +302,7 @@ public final class GroupCluster {
     /** Fails unless the leader returns the offsets. */
     public Map<PartitionId, Long> fetchOffsets() {
         GroupOffsets result = fetchFromBroker(log.getInfo().leader());
-        assertThat(result.error()).isEqualTo(GroupError.NONE);
+        assertThat(result.error()).isEqualTo(CoordinatorError.NONE);
         Map<PartitionId, Long> offsets = new TreeMap<>();
         result.offsets().forEach((partitionId, offset) -> offsets.put(partitionId, offset.offset()));
         return offsets;
@@ -319,7 +319,7 @@ public final class GroupCluster {
         return runCall(callback -> getBroker(brokerId).listGroups(request, callback));
     }
 
-    GroupError deleteGroup() {
+    CoordinatorError deleteGroup() {
         return runCall(callback -> getLeader().deleteGroup(GROUP_ID, createOrigin(), callback));
     }
 

@@ -7,9 +7,9 @@ import static io.runflat.groups.TestMember.completeRebalance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PartitionId;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.CommittedOffset;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.MemberIdentity;
 import java.util.List;
@@ -29,22 +29,22 @@ class MemoryLimitTest {
     @Test
     void rejectsNewGroupsButLetsExistingOnesGrow() {
         completeRebalance(member);
-        List<GroupError> errors = commitLargeOffsets(1_000, true);
+        List<CoordinatorError> errors = commitLargeOffsets(1_000, true);
 
-        assertThat(errors).containsOnly(GroupError.NONE, GroupError.MESSAGE_TOO_LARGE);
+        assertThat(errors).containsOnly(CoordinatorError.NONE, CoordinatorError.MESSAGE_TOO_LARGE);
         assertMemoryIsBetween(MEMORY_BYTES / 10 * 7, MEMORY_BYTES / 4 * 3);
-        assertThat(member.commitOffset(ORDERS_0, 1)).isEqualTo(GroupError.NONE);
+        assertThat(member.commitOffset(ORDERS_0, 1)).isEqualTo(CoordinatorError.NONE);
         completeRebalance(new TestMember(cluster), member);
     }
 
     @Test
     void rejectsJoinOfNewGroupUntilAnotherIsDeleted() {
         commitLargeOffsets(1_000, false);
-        assertThat(member.joinGroup().error()).isEqualTo(GroupError.GROUP_MAX_SIZE_REACHED);
+        assertThat(member.joinGroup().error()).isEqualTo(CoordinatorError.GROUP_MAX_SIZE_REACHED);
 
-        GroupError deletion = cluster.runCall(
+        CoordinatorError deletion = cluster.runCall(
                 callback -> cluster.getLeader().deleteGroup("other-0", cluster.createOrigin(), callback));
-        assertThat(deletion).isEqualTo(GroupError.NONE);
+        assertThat(deletion).isEqualTo(CoordinatorError.NONE);
         completeRebalance(member);
     }
 
@@ -56,15 +56,15 @@ class MemoryLimitTest {
 
         commitLargeOffsets(1_100, false);
         int index = 2_000;
-        while (cluster.awaitResult(startCommit("other-0", index, "")).error() == GroupError.NONE) {
+        while (cluster.awaitResult(startCommit("other-0", index, "")).error() == CoordinatorError.NONE) {
             index++;
         }
         assertMemoryIsBetween(MEMORY_BYTES / 100 * 99, MEMORY_BYTES);
 
         cluster.moveCoordinator(1);
-        assertThat(new TestMember(cluster).joinGroup().error()).isEqualTo(GroupError.GROUP_MAX_SIZE_REACHED);
-        assertThat(member.commitOffset(ORDERS_1, 1)).isEqualTo(GroupError.MESSAGE_TOO_LARGE);
-        assertThat(member.commitOffset(ORDERS_0, 2)).isEqualTo(GroupError.NONE);
+        assertThat(new TestMember(cluster).joinGroup().error()).isEqualTo(CoordinatorError.GROUP_MAX_SIZE_REACHED);
+        assertThat(member.commitOffset(ORDERS_1, 1)).isEqualTo(CoordinatorError.MESSAGE_TOO_LARGE);
+        assertThat(member.commitOffset(ORDERS_0, 2)).isEqualTo(CoordinatorError.NONE);
         completeRebalance(member);
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 2L));
     }
@@ -74,7 +74,7 @@ class MemoryLimitTest {
         cluster.commitOffset(ORDERS_0, 1);
         commitLargeOffsets(1_100, false);
         int index = 2_000;
-        while (cluster.awaitResult(startCommit("other-0", index, "")).error() == GroupError.NONE) {
+        while (cluster.awaitResult(startCommit("other-0", index, "")).error() == CoordinatorError.NONE) {
             index++;
         }
         var offset = new CommittedOffset(2, -1, LARGE_METADATA);
@@ -87,8 +87,8 @@ class MemoryLimitTest {
 
         var errors = cluster.awaitResult(cluster.startCommit(request));
 
-        assertThat(errors.getError(ORDERS_0)).isEqualTo(GroupError.NONE);
-        assertThat(errors.getError(ORDERS_1)).isEqualTo(GroupError.MESSAGE_TOO_LARGE);
+        assertThat(errors.getError(ORDERS_0)).isEqualTo(CoordinatorError.NONE);
+        assertThat(errors.getError(ORDERS_1)).isEqualTo(CoordinatorError.MESSAGE_TOO_LARGE);
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 2L));
     }
 
@@ -98,14 +98,14 @@ class MemoryLimitTest {
         commitLargeOffsets(1_000, true);
         member.metadata = new byte[MEMORY_BYTES / 5];
 
-        assertThat(member.joinGroup().error()).isEqualTo(GroupError.NONE);
-        assertThat(member.syncGroup().error()).isEqualTo(GroupError.MESSAGE_TOO_LARGE);
+        assertThat(member.joinGroup().error()).isEqualTo(CoordinatorError.NONE);
+        assertThat(member.syncGroup().error()).isEqualTo(CoordinatorError.MESSAGE_TOO_LARGE);
     }
 
     @Test
     void countsPendingMemberIdsUntilTheyExpire() {
         member.memberIdRequired = true;
-        assertThat(member.joinGroup().error()).isEqualTo(GroupError.MEMBER_ID_REQUIRED);
+        assertThat(member.joinGroup().error()).isEqualTo(CoordinatorError.MEMBER_ID_REQUIRED);
         long firstBytes = cluster.getLeader().getMemoryBytes();
         member.memberId = "";
         member.joinGroup();
@@ -135,7 +135,7 @@ class MemoryLimitTest {
                 .mapToObj(index -> startCommit("other-" + index, 0, LARGE_METADATA))
                 .toList();
 
-        assertThat(cluster.awaitResult(commits.getLast()).error()).isEqualTo(GroupError.MESSAGE_TOO_LARGE);
+        assertThat(cluster.awaitResult(commits.getLast()).error()).isEqualTo(CoordinatorError.MESSAGE_TOO_LARGE);
         assertThat(commits.getFirst()).isNotDone();
     }
 
@@ -151,7 +151,7 @@ class MemoryLimitTest {
     }
 
     /** Commits one large offset to each of {@code count} groups, or as many to one group. */
-    private List<GroupError> commitLargeOffsets(int count, boolean usesDistinctGroups) {
+    private List<CoordinatorError> commitLargeOffsets(int count, boolean usesDistinctGroups) {
         return IntStream.range(0, count)
                 .mapToObj(index -> startCommit("other-" + (usesDistinctGroups ? index : 0), index, LARGE_METADATA))
                 .map(commit -> cluster.awaitResult(commit).error())

@@ -10,9 +10,9 @@ import static io.runflat.groups.TestMember.completeRebalance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PartitionId;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.CommittedOffset;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.GroupState;
 import io.runflat.groups.model.ItemErrors;
@@ -33,7 +33,7 @@ class OffsetsTest {
     @Test
     void createsGroupOnCommitByNonMember() {
         assertThat(cluster.fetchOffsets()).isEmpty();
-        assertThat(cluster.commitOffset(ORDERS_0, 5)).isEqualTo(GroupError.NONE);
+        assertThat(cluster.commitOffset(ORDERS_0, 5)).isEqualTo(CoordinatorError.NONE);
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 5L));
         assertThat(listGroups(0)).containsExactly(new GroupListing.Entry(GROUP_ID, "", GroupState.EMPTY));
         assertThat(listGroups(1)).isEmpty();
@@ -42,27 +42,27 @@ class OffsetsTest {
     @Test
     void rejectsNonMemberWhileGroupHasMembers() {
         completeRebalance(member);
-        assertThat(cluster.commitOffset(ORDERS_0, 5)).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
+        assertThat(cluster.commitOffset(ORDERS_0, 5)).isEqualTo(CoordinatorError.UNKNOWN_MEMBER_ID);
         member.leaveGroup();
-        assertThat(cluster.commitOffset(ORDERS_0, 6)).isEqualTo(GroupError.NONE);
-        assertThat(member.commitOffset(ORDERS_0, 7)).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
+        assertThat(cluster.commitOffset(ORDERS_0, 6)).isEqualTo(CoordinatorError.NONE);
+        assertThat(member.commitOffset(ORDERS_0, 7)).isEqualTo(CoordinatorError.UNKNOWN_MEMBER_ID);
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 6L));
     }
 
     @Test
     void checksGenerationAndRebalancePhase() {
         member.generation = 1;
-        assertThat(member.commitOffset(ORDERS_0, 1)).isEqualTo(GroupError.ILLEGAL_GENERATION);
+        assertThat(member.commitOffset(ORDERS_0, 1)).isEqualTo(CoordinatorError.ILLEGAL_GENERATION);
         completeRebalance(member);
         var join = new TestMember(cluster).startJoin();
-        assertThat(member.commitOffset(ORDERS_0, 2)).isEqualTo(GroupError.NONE);
+        assertThat(member.commitOffset(ORDERS_0, 2)).isEqualTo(CoordinatorError.NONE);
 
         member.joinGroup();
         cluster.awaitResult(join);
-        assertThat(member.commitOffset(ORDERS_0, 3)).isEqualTo(GroupError.REBALANCE_IN_PROGRESS);
+        assertThat(member.commitOffset(ORDERS_0, 3)).isEqualTo(CoordinatorError.REBALANCE_IN_PROGRESS);
         member.syncGroup();
         member.generation--;
-        assertThat(member.commitOffset(ORDERS_0, 4)).isEqualTo(GroupError.ILLEGAL_GENERATION);
+        assertThat(member.commitOffset(ORDERS_0, 4)).isEqualTo(CoordinatorError.ILLEGAL_GENERATION);
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 2L));
     }
 
@@ -71,7 +71,7 @@ class OffsetsTest {
         completeRebalance(member);
         for (int count = 0; count < 3; count++) {
             cluster.runForMs(TestMember.SESSION_TIMEOUT_MS - 1_000);
-            assertThat(member.commitOffset(ORDERS_0, count)).isEqualTo(GroupError.NONE);
+            assertThat(member.commitOffset(ORDERS_0, count)).isEqualTo(CoordinatorError.NONE);
         }
     }
 
@@ -81,29 +81,31 @@ class OffsetsTest {
         CommittedOffset oversized = new CommittedOffset(1, 7, "é".repeat(2_049));
         ItemErrors<PartitionId> errors = commitOffsets(-1, Map.of(ORDERS_0, largest, ORDERS_1, oversized));
         assertThat(errors)
-                .isEqualTo(new ItemErrors<>(GroupError.NONE, Map.of(ORDERS_1, GroupError.OFFSET_METADATA_TOO_LARGE)));
+                .isEqualTo(new ItemErrors<>(
+                        CoordinatorError.NONE, Map.of(ORDERS_1, CoordinatorError.OFFSET_METADATA_TOO_LARGE)));
         assertThat(cluster.fetchFromBroker(0).offsets()).isEqualTo(Map.of(ORDERS_0, largest));
     }
 
     @Test
     void deletesOnlyEmptyGroup() {
-        assertThat(cluster.deleteGroup()).isEqualTo(GroupError.GROUP_ID_NOT_FOUND);
+        assertThat(cluster.deleteGroup()).isEqualTo(CoordinatorError.GROUP_ID_NOT_FOUND);
         completeRebalance(member);
         member.commitOffset(ORDERS_0, 5);
-        assertThat(cluster.deleteGroup()).isEqualTo(GroupError.NON_EMPTY_GROUP);
+        assertThat(cluster.deleteGroup()).isEqualTo(CoordinatorError.NON_EMPTY_GROUP);
         member.leaveGroup();
-        assertThat(cluster.deleteGroup()).isEqualTo(GroupError.NONE);
+        assertThat(cluster.deleteGroup()).isEqualTo(CoordinatorError.NONE);
         assertThat(cluster.fetchOffsets()).isEmpty();
         assertThat(listGroups(0)).isEmpty();
     }
 
     @Test
     void deletesOnlyOffsetsOfUnsubscribedTopics() {
-        assertThat(deleteOffsets().error()).isEqualTo(GroupError.GROUP_ID_NOT_FOUND);
+        assertThat(deleteOffsets().error()).isEqualTo(CoordinatorError.GROUP_ID_NOT_FOUND);
         completeRebalance(member);
         member.commitOffset(ORDERS_0, 5);
         member.commitOffset(AUDIT_0, 6);
-        assertThat(deleteOffsets().rejectedItems()).isEqualTo(Map.of(ORDERS_0, GroupError.GROUP_SUBSCRIBED_TO_TOPIC));
+        assertThat(deleteOffsets().rejectedItems())
+                .isEqualTo(Map.of(ORDERS_0, CoordinatorError.GROUP_SUBSCRIBED_TO_TOPIC));
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 5L));
     }
 
@@ -118,7 +120,7 @@ class OffsetsTest {
     void rejectsOffsetDeletionForActiveGroupOfOtherProtocolType() {
         member.protocolType = "connect";
         completeRebalance(member);
-        assertThat(deleteOffsets().error()).isEqualTo(GroupError.NON_EMPTY_GROUP);
+        assertThat(deleteOffsets().error()).isEqualTo(CoordinatorError.NON_EMPTY_GROUP);
     }
 
     @Test
@@ -275,7 +277,7 @@ class OffsetsTest {
         assertThat(cluster.log.batches).as("two commits and an expiration").hasSizeGreaterThan(2);
 
         cluster.log.resumeCommits();
-        assertThat(cluster.awaitResult(commit).error()).isEqualTo(GroupError.NONE);
+        assertThat(cluster.awaitResult(commit).error()).isEqualTo(CoordinatorError.NONE);
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 6L));
     }
 
@@ -300,7 +302,7 @@ class OffsetsTest {
 
     private List<GroupListing.Entry> listGroups(int brokerId) {
         GroupListing listing = cluster.listGroups(brokerId);
-        assertThat(listing.error()).isEqualTo(GroupError.NONE);
+        assertThat(listing.error()).isEqualTo(CoordinatorError.NONE);
         return listing.groups();
     }
 }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.Outcome;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.model.CoordinatorLookup;
-import io.runflat.groups.model.GroupError;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import java.util.List;
@@ -20,7 +20,7 @@ class OffsetsTopicTest {
     @Test
     void createsTopicOnceWithUnlimitedRetention() {
         cluster.offsetsTopicExists = false;
-        assertThat(cluster.fetchFromBroker(0).error()).isEqualTo(GroupError.NOT_COORDINATOR);
+        assertThat(cluster.fetchFromBroker(0).error()).isEqualTo(CoordinatorError.NOT_COORDINATOR);
         for (var lookup : List.of(startLookup(), startLookup())) {
             assertThat(cluster.awaitResult(lookup)).singleElement().isInstanceOf(CoordinatorLookup.Found.class);
         }

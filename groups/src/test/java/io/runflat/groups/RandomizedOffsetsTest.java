@@ -5,7 +5,7 @@ import static io.runflat.groups.GroupCluster.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PartitionId;
-import io.runflat.groups.model.GroupError;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.model.GroupOffsets;
 import io.runflat.groups.model.MemberIdentity;
 import io.runflat.replication.PartitionError;
@@ -68,7 +68,7 @@ class RandomizedOffsetsTest {
                         cluster.createOrigin(),
                         errors -> {
                             pendingCount--;
-                            if (errors.error() == GroupError.NONE) {
+                            if (errors.error() == CoordinatorError.NONE) {
                                 observedOffsets.merge(partitionId, offset, Math::max);
                             }
                         });
@@ -79,7 +79,7 @@ class RandomizedOffsetsTest {
         pendingCount++;
         cluster.getBroker(brokerId).fetchOffsets(GROUP_ID, result -> {
             pendingCount--;
-            if (result.error() == GroupError.NONE) {
+            if (result.error() == CoordinatorError.NONE) {
                 fetchCount++;
                 verifyOffsets(minimums, result);
             }

@@ -8,9 +8,9 @@ import static io.runflat.groups.TestMember.completeRebalance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.groups.log.LogWriter;
+import io.runflat.coordinator.CoordinatorError;
+import io.runflat.coordinator.LogWriter;
 import io.runflat.groups.model.GroupDescription;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupState;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.JoinResult;
@@ -28,7 +28,7 @@ class RebalanceTest {
     @Test
     void requiresMemberIdBeforeAddingMember() {
         first.memberIdRequired = true;
-        assertThat(first.joinGroup().error()).isEqualTo(GroupError.MEMBER_ID_REQUIRED);
+        assertThat(first.joinGroup().error()).isEqualTo(CoordinatorError.MEMBER_ID_REQUIRED);
         assertThat(first.memberId).startsWith("client-");
         assertThat(cluster.describeGroup().members()).isEmpty();
 
@@ -53,8 +53,8 @@ class RebalanceTest {
         first.memberIdRequired = true;
         first.joinGroup();
         cluster.runForMs(SESSION_TIMEOUT_MS + 10);
-        assertThat(first.joinGroup().error()).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
-        assertThat(cluster.describeGroup().error()).isEqualTo(GroupError.GROUP_ID_NOT_FOUND);
+        assertThat(first.joinGroup().error()).isEqualTo(CoordinatorError.UNKNOWN_MEMBER_ID);
+        assertThat(cluster.describeGroup().error()).isEqualTo(CoordinatorError.GROUP_ID_NOT_FOUND);
     }
 
     @Test
@@ -104,8 +104,8 @@ class RebalanceTest {
     void rebalancesWhenMemberJoins() {
         completeRebalance(first);
         var join = second.startJoin();
-        assertThat(first.sendHeartbeat()).isEqualTo(GroupError.REBALANCE_IN_PROGRESS);
-        assertThat(first.syncGroup().error()).isEqualTo(GroupError.REBALANCE_IN_PROGRESS);
+        assertThat(first.sendHeartbeat()).isEqualTo(CoordinatorError.REBALANCE_IN_PROGRESS);
+        assertThat(first.syncGroup().error()).isEqualTo(CoordinatorError.REBALANCE_IN_PROGRESS);
         assertThat(first.joinGroup().members()).hasSize(2);
         assertThat(cluster.awaitResult(join).generation()).isEqualTo(2);
     }
@@ -114,7 +114,7 @@ class RebalanceTest {
     void rebalancesForLeaderOrChangedMetadataOnly() {
         completeRebalance(first, second);
         assertThat(second.joinGroup().generation()).isEqualTo(1);
-        assertThat(first.sendHeartbeat()).isEqualTo(GroupError.NONE);
+        assertThat(first.sendHeartbeat()).isEqualTo(CoordinatorError.NONE);
 
         completeRebalance(first, second);
         assertThat(second.generation).isEqualTo(2);
@@ -127,10 +127,10 @@ class RebalanceTest {
     @Test
     void removesMemberAfterSessionTimeout() {
         completeRebalance(first, second);
-        assertThat(second.sendHeartbeatsForMs(SESSION_TIMEOUT_MS - 1_000)).isEqualTo(GroupError.NONE);
-        assertThat(second.sendHeartbeatsForMs(2_000)).isEqualTo(GroupError.REBALANCE_IN_PROGRESS);
+        assertThat(second.sendHeartbeatsForMs(SESSION_TIMEOUT_MS - 1_000)).isEqualTo(CoordinatorError.NONE);
+        assertThat(second.sendHeartbeatsForMs(2_000)).isEqualTo(CoordinatorError.REBALANCE_IN_PROGRESS);
         assertThat(second.joinGroup().leaderId()).isEqualTo(second.memberId);
-        assertThat(first.sendHeartbeat()).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
+        assertThat(first.sendHeartbeat()).isEqualTo(CoordinatorError.UNKNOWN_MEMBER_ID);
     }
 
     @Test
@@ -138,9 +138,9 @@ class RebalanceTest {
         completeRebalance(first, second);
         var join = first.startJoin();
         assertThat(second.sendHeartbeatsForMs(REBALANCE_TIMEOUT_MS - 1_000))
-                .isEqualTo(GroupError.REBALANCE_IN_PROGRESS);
+                .isEqualTo(CoordinatorError.REBALANCE_IN_PROGRESS);
         assertThat(join).isNotDone();
-        assertThat(second.sendHeartbeatsForMs(2_000)).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
+        assertThat(second.sendHeartbeatsForMs(2_000)).isEqualTo(CoordinatorError.UNKNOWN_MEMBER_ID);
         assertThat(join.join().members()).hasSize(1);
     }
 
@@ -150,7 +150,7 @@ class RebalanceTest {
         completeRebalance(first);
         var join = second.startJoin();
         first.sendHeartbeatsForMs(301_000);
-        assertThat(join.getNow(null).error()).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
+        assertThat(join.getNow(null).error()).isEqualTo(CoordinatorError.UNKNOWN_MEMBER_ID);
     }
 
     @Test
@@ -159,8 +159,9 @@ class RebalanceTest {
         second.joinGroup();
         cluster.awaitResult(join);
         var sync = second.startSync();
-        assertThat(first.sendHeartbeatsForMs(REBALANCE_TIMEOUT_MS + 1_000)).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
-        assertThat(sync.getNow(null).error()).isEqualTo(GroupError.REBALANCE_IN_PROGRESS);
+        assertThat(first.sendHeartbeatsForMs(REBALANCE_TIMEOUT_MS + 1_000))
+                .isEqualTo(CoordinatorError.UNKNOWN_MEMBER_ID);
+        assertThat(sync.getNow(null).error()).isEqualTo(CoordinatorError.REBALANCE_IN_PROGRESS);
     }
 
     @Test
@@ -168,7 +169,7 @@ class RebalanceTest {
         completeRebalance(first, second);
         var superseded = first.startJoin();
         var retry = first.startJoin();
-        assertThat(cluster.awaitResult(superseded).error()).isEqualTo(GroupError.REBALANCE_IN_PROGRESS);
+        assertThat(cluster.awaitResult(superseded).error()).isEqualTo(CoordinatorError.REBALANCE_IN_PROGRESS);
         second.joinGroup();
         assertThat(cluster.awaitResult(retry).generation()).isEqualTo(2);
     }
@@ -185,28 +186,28 @@ class RebalanceTest {
     @Test
     void rejectsIncompatibleMemberWithoutRebalance() {
         third.protocolNames = List.of();
-        assertThat(third.joinGroup().error()).isEqualTo(GroupError.INCONSISTENT_GROUP_PROTOCOL);
+        assertThat(third.joinGroup().error()).isEqualTo(CoordinatorError.INCONSISTENT_GROUP_PROTOCOL);
         completeRebalance(first);
         second.protocolNames = List.of("sticky");
-        assertThat(second.joinGroup().error()).isEqualTo(GroupError.INCONSISTENT_GROUP_PROTOCOL);
+        assertThat(second.joinGroup().error()).isEqualTo(CoordinatorError.INCONSISTENT_GROUP_PROTOCOL);
         second.protocolNames = List.of("range");
         second.protocolType = "connect";
-        assertThat(second.joinGroup().error()).isEqualTo(GroupError.INCONSISTENT_GROUP_PROTOCOL);
-        assertThat(first.sendHeartbeat()).isEqualTo(GroupError.NONE);
+        assertThat(second.joinGroup().error()).isEqualTo(CoordinatorError.INCONSISTENT_GROUP_PROTOCOL);
+        assertThat(first.sendHeartbeat()).isEqualTo(CoordinatorError.NONE);
     }
 
     @Test
     void rejectsSessionTimeoutOutOfRange() {
         first.sessionTimeoutMs = 5_999;
         second.sessionTimeoutMs = 60_001;
-        assertThat(first.joinGroup().error()).isEqualTo(GroupError.INVALID_SESSION_TIMEOUT);
-        assertThat(second.joinGroup().error()).isEqualTo(GroupError.INVALID_SESSION_TIMEOUT);
+        assertThat(first.joinGroup().error()).isEqualTo(CoordinatorError.INVALID_SESSION_TIMEOUT);
+        assertThat(second.joinGroup().error()).isEqualTo(CoordinatorError.INVALID_SESSION_TIMEOUT);
     }
 
     @Test
     void rejectsMemberBeyondMaxGroupSize() {
         completeRebalance(first, second, third);
-        assertThat(new TestMember(cluster).joinGroup().error()).isEqualTo(GroupError.GROUP_MAX_SIZE_REACHED);
+        assertThat(new TestMember(cluster).joinGroup().error()).isEqualTo(CoordinatorError.GROUP_MAX_SIZE_REACHED);
         completeRebalance(first, second, third);
         assertThat(third.generation).isEqualTo(2);
     }
@@ -215,10 +216,10 @@ class RebalanceTest {
     void rejectsWrongGenerationAndProtocolType() {
         completeRebalance(first);
         first.protocolType = "connect";
-        assertThat(first.syncGroup().error()).isEqualTo(GroupError.INCONSISTENT_GROUP_PROTOCOL);
+        assertThat(first.syncGroup().error()).isEqualTo(CoordinatorError.INCONSISTENT_GROUP_PROTOCOL);
         first.generation++;
-        assertThat(first.syncGroup().error()).isEqualTo(GroupError.ILLEGAL_GENERATION);
-        assertThat(first.sendHeartbeat()).isEqualTo(GroupError.ILLEGAL_GENERATION);
+        assertThat(first.syncGroup().error()).isEqualTo(CoordinatorError.ILLEGAL_GENERATION);
+        assertThat(first.sendHeartbeat()).isEqualTo(CoordinatorError.ILLEGAL_GENERATION);
     }
 
     @Test
@@ -235,11 +236,11 @@ class RebalanceTest {
     @Test
     void continuesGenerationsOfEmptyGroup() {
         completeRebalance(first);
-        assertThat(first.leaveGroup()).isEqualTo(GroupError.NONE);
+        assertThat(first.leaveGroup()).isEqualTo(CoordinatorError.NONE);
         cluster.runForMs(10);
         assertThat(cluster.describeGroup())
-                .isEqualTo(new GroupDescription(GroupError.NONE, GroupState.EMPTY, "consumer", "", List.of()));
-        assertThat(first.leaveGroup()).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
+                .isEqualTo(new GroupDescription(CoordinatorError.NONE, GroupState.EMPTY, "consumer", "", List.of()));
+        assertThat(first.leaveGroup()).isEqualTo(CoordinatorError.UNKNOWN_MEMBER_ID);
         assertThat(second.joinGroup().generation()).isEqualTo(3);
     }
 
@@ -247,7 +248,7 @@ class RebalanceTest {
     void rebalancesAfterFailedAssignmentWrite() {
         first.joinGroup();
         cluster.log.appendError = PartitionError.NOT_ENOUGH_REPLICAS;
-        assertThat(first.syncGroup().error()).isEqualTo(GroupError.COORDINATOR_NOT_AVAILABLE);
+        assertThat(first.syncGroup().error()).isEqualTo(CoordinatorError.COORDINATOR_NOT_AVAILABLE);
         cluster.log.appendError = PartitionError.NONE;
         completeRebalance(first);
         assertThat(first.generation).isEqualTo(2);
@@ -259,7 +260,7 @@ class RebalanceTest {
         cluster.log.suspendCommits();
         var sync = first.startSync();
         var join = second.startJoin();
-        assertThat(cluster.awaitResult(sync).error()).isEqualTo(GroupError.REBALANCE_IN_PROGRESS);
+        assertThat(cluster.awaitResult(sync).error()).isEqualTo(CoordinatorError.REBALANCE_IN_PROGRESS);
         first.joinGroup();
         cluster.awaitResult(join);
         cluster.log.resumeCommits();
@@ -271,7 +272,7 @@ class RebalanceTest {
     void rejectsOversizedMembership() {
         first.metadata = new byte[LogWriter.MAX_CHANGE_BYTES];
         first.joinGroup();
-        assertThat(first.syncGroup().error()).isEqualTo(GroupError.MESSAGE_TOO_LARGE);
+        assertThat(first.syncGroup().error()).isEqualTo(CoordinatorError.MESSAGE_TOO_LARGE);
         assertThat(cluster.log.batches).isEmpty();
     }
 }

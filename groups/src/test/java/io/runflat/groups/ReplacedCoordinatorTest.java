@@ -3,8 +3,8 @@ package io.runflat.groups;
 import static io.runflat.groups.GroupCluster.GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.model.GroupDescription;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.JoinResult;
 import io.runflat.groups.model.MemberIdentity;
@@ -26,7 +26,7 @@ class ReplacedCoordinatorTest {
     void confirmsNoMembership() {
         replaceCoordinator();
 
-        assertThat(sendHeartbeat(member.getIdentity())).isEqualTo(GroupError.COORDINATOR_NOT_AVAILABLE);
+        assertThat(sendHeartbeat(member.getIdentity())).isEqualTo(CoordinatorError.COORDINATOR_NOT_AVAILABLE);
     }
 
     @Test
@@ -34,7 +34,7 @@ class ReplacedCoordinatorTest {
         replaceCoordinator();
 
         assertThat(sendHeartbeat(new MemberIdentity("member-of-the-successor", null)))
-                .isEqualTo(GroupError.COORDINATOR_NOT_AVAILABLE);
+                .isEqualTo(CoordinatorError.COORDINATOR_NOT_AVAILABLE);
     }
 
     @Test
@@ -42,7 +42,7 @@ class ReplacedCoordinatorTest {
         cluster.freezeImage(0);
         replaceCoordinator();
 
-        assertThat(cluster.listGroups(0).error()).isEqualTo(GroupError.COORDINATOR_NOT_AVAILABLE);
+        assertThat(cluster.listGroups(0).error()).isEqualTo(CoordinatorError.COORDINATOR_NOT_AVAILABLE);
     }
 
     @Test
@@ -53,7 +53,8 @@ class ReplacedCoordinatorTest {
         ItemErrors<MemberIdentity> leave =
                 cluster.runCall(callback -> replaced.leaveGroup(GROUP_ID, List.of(member.getIdentity()), callback));
 
-        assertThat(List.of(description.error(), leave.error())).containsOnly(GroupError.COORDINATOR_NOT_AVAILABLE);
+        assertThat(List.of(description.error(), leave.error()))
+                .containsOnly(CoordinatorError.COORDINATOR_NOT_AVAILABLE);
     }
 
     @Test
@@ -65,10 +66,10 @@ class ReplacedCoordinatorTest {
         replaceCoordinator();
         cluster.runForMs(200);
 
-        assertThat(join).isCompletedWithValueMatching(result -> result.error() == GroupError.NOT_COORDINATOR);
+        assertThat(join).isCompletedWithValueMatching(result -> result.error() == CoordinatorError.NOT_COORDINATOR);
     }
 
-    private GroupError sendHeartbeat(MemberIdentity identity) {
+    private CoordinatorError sendHeartbeat(MemberIdentity identity) {
         return cluster.runCall(
                 callback -> replaced.sendHeartbeat(GROUP_ID, identity, member.lastJoin.generation(), callback));
     }

@@ -10,9 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.CommittedOffset;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.MemberIdentity;
 import io.runflat.replication.PartitionError;
@@ -46,7 +46,7 @@ class SnapshotTest {
             assertThat(retainedBytes).isLessThan(2 * SNAPSHOT_MIN_BYTES);
         }
         moveToNewBroker();
-        assertThat(member.sendHeartbeat()).isEqualTo(GroupError.NONE);
+        assertThat(member.sendHeartbeat()).isEqualTo(CoordinatorError.NONE);
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 1_000L, ORDERS_1, 7L));
     }
 
@@ -55,7 +55,7 @@ class SnapshotTest {
         cluster.commitOffset(ORDERS_1, 7);
         cluster.runForMs(10);
         log.replicas.get(1).frozen = true;
-        assertThat(cluster.deleteGroup()).isEqualTo(GroupError.NONE);
+        assertThat(cluster.deleteGroup()).isEqualTo(CoordinatorError.NONE);
         commitUntilTrimmed();
 
         log.replicas.get(1).frozen = false;
@@ -72,8 +72,8 @@ class SnapshotTest {
             cluster.getLeader().deleteOffsets(GROUP_ID, List.of(deleted), cluster.createOrigin(), callback);
             log.resumeCommits();
         });
-        assertThat(deletion.error()).isEqualTo(GroupError.NONE);
-        assertThat(cluster.awaitResult(commit).error()).isEqualTo(GroupError.NONE);
+        assertThat(deletion.error()).isEqualTo(CoordinatorError.NONE);
+        assertThat(cluster.awaitResult(commit).error()).isEqualTo(CoordinatorError.NONE);
         assertThat(log.startOffset).isZero();
         cluster.scheduler.runUntil(() -> log.startOffset > 0, 1_000);
 
@@ -151,7 +151,7 @@ class SnapshotTest {
         commitUntilTrimmed();
         log.forceElection(1, log.startOffset);
         cluster.runForMs(10);
-        assertThat(cluster.commitOffset(ORDERS_0, 9)).isEqualTo(GroupError.NONE);
+        assertThat(cluster.commitOffset(ORDERS_0, 9)).isEqualTo(CoordinatorError.NONE);
 
         moveToNewBroker();
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 9L));
@@ -196,7 +196,7 @@ class SnapshotTest {
         cluster.moveCoordinator(brokerId);
         log.appendError = PartitionError.NONE;
         cluster.runForMs(60_000);
-        assertThat(cluster.fetchFromBroker(brokerId).error()).isEqualTo(GroupError.COORDINATOR_LOAD_IN_PROGRESS);
+        assertThat(cluster.fetchFromBroker(brokerId).error()).isEqualTo(CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS);
 
         cluster.defaultBrokerSettings = Map.of("offsets.skip.lost.ranges", "true");
         cluster.scheduler.runUntil(() -> log.startOffset >= lost.endOffset(), 2_000);
@@ -220,7 +220,7 @@ class SnapshotTest {
         var offsets = new TreeMap<>(Map.of(ORDERS_0, new CommittedOffset(1, -1, "")));
         var commit = cluster.startCommit(new CommitRequest("new-group", MemberIdentity.NONE, -1, -1, offsets));
 
-        assertThat(cluster.awaitResult(commit).error()).isEqualTo(GroupError.NONE);
+        assertThat(cluster.awaitResult(commit).error()).isEqualTo(CoordinatorError.NONE);
     }
 
     private OffsetRange loseSecondOfThreeCommits() {

@@ -7,7 +7,7 @@ import static io.runflat.groups.TestMember.completeRebalance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.groups.model.GroupError;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.model.JoinResult;
 import io.runflat.replication.PartitionError;
 import java.util.List;
@@ -33,13 +33,13 @@ class StaticMembershipTest {
     void resumesAssignmentWithoutRebalanceAndFencesPredecessor() {
         assertThat(restartedFollower.joinGroup().generation()).isEqualTo(1);
         assertThat(restartedFollower.syncGroup().assignment()).asString(UTF_8).isEqualTo(follower.memberId);
-        assertThat(leader.sendHeartbeat()).isEqualTo(GroupError.NONE);
+        assertThat(leader.sendHeartbeat()).isEqualTo(CoordinatorError.NONE);
 
-        assertThat(follower.sendHeartbeat()).isEqualTo(GroupError.FENCED_INSTANCE_ID);
-        assertThat(follower.commitOffset(ORDERS_0, 1)).isEqualTo(GroupError.FENCED_INSTANCE_ID);
-        assertThat(follower.syncGroup().error()).isEqualTo(GroupError.FENCED_INSTANCE_ID);
-        assertThat(follower.leaveGroup()).isEqualTo(GroupError.FENCED_INSTANCE_ID);
-        assertThat(follower.joinGroup().error()).isEqualTo(GroupError.FENCED_INSTANCE_ID);
+        assertThat(follower.sendHeartbeat()).isEqualTo(CoordinatorError.FENCED_INSTANCE_ID);
+        assertThat(follower.commitOffset(ORDERS_0, 1)).isEqualTo(CoordinatorError.FENCED_INSTANCE_ID);
+        assertThat(follower.syncGroup().error()).isEqualTo(CoordinatorError.FENCED_INSTANCE_ID);
+        assertThat(follower.leaveGroup()).isEqualTo(CoordinatorError.FENCED_INSTANCE_ID);
+        assertThat(follower.joinGroup().error()).isEqualTo(CoordinatorError.FENCED_INSTANCE_ID);
     }
 
     @Test
@@ -72,24 +72,24 @@ class StaticMembershipTest {
     void memberThatHasClearedItsIdIsNotFencedAndCanRejoin() {
         follower.memberId = "";
 
-        assertThat(follower.commitOffset(ORDERS_0, 1)).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
-        assertThat(follower.sendHeartbeat()).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
-        assertThat(follower.joinGroup().error()).isEqualTo(GroupError.NONE);
+        assertThat(follower.commitOffset(ORDERS_0, 1)).isEqualTo(CoordinatorError.UNKNOWN_MEMBER_ID);
+        assertThat(follower.sendHeartbeat()).isEqualTo(CoordinatorError.UNKNOWN_MEMBER_ID);
+        assertThat(follower.joinGroup().error()).isEqualTo(CoordinatorError.NONE);
     }
 
     @Test
     void fencesWaitingJoinOfPredecessor() {
         var join = leader.startJoin();
         completeRebalance(restartedLeader, follower);
-        assertThat(join.getNow(null).error()).isEqualTo(GroupError.FENCED_INSTANCE_ID);
+        assertThat(join.getNow(null).error()).isEqualTo(CoordinatorError.FENCED_INSTANCE_ID);
         assertThat(follower.lastJoin.leaderId()).isEqualTo(restartedLeader.memberId);
     }
 
     @Test
     void fencesEarlierOfTwoConcurrentRestarts() {
         var earlier = new TestMember(cluster, "follower").startJoin();
-        assertThat(restartedFollower.joinGroup().error()).isEqualTo(GroupError.NONE);
-        assertThat(cluster.awaitResult(earlier).error()).isEqualTo(GroupError.FENCED_INSTANCE_ID);
+        assertThat(restartedFollower.joinGroup().error()).isEqualTo(CoordinatorError.NONE);
+        assertThat(cluster.awaitResult(earlier).error()).isEqualTo(CoordinatorError.FENCED_INSTANCE_ID);
     }
 
     @Test
@@ -103,21 +103,22 @@ class StaticMembershipTest {
 
     @Test
     void removesMemberAfterSessionTimeout() {
-        assertThat(leader.sendHeartbeatsForMs(SESSION_TIMEOUT_MS + 1_000)).isEqualTo(GroupError.REBALANCE_IN_PROGRESS);
-        assertThat(follower.sendHeartbeat()).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
+        assertThat(leader.sendHeartbeatsForMs(SESSION_TIMEOUT_MS + 1_000))
+                .isEqualTo(CoordinatorError.REBALANCE_IN_PROGRESS);
+        assertThat(follower.sendHeartbeat()).isEqualTo(CoordinatorError.UNKNOWN_MEMBER_ID);
     }
 
     @Test
     void removesMemberByInstanceId() {
-        assertThat(restartedFollower.leaveGroup()).isEqualTo(GroupError.NONE);
-        assertThat(restartedFollower.leaveGroup()).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
+        assertThat(restartedFollower.leaveGroup()).isEqualTo(CoordinatorError.NONE);
+        assertThat(restartedFollower.leaveGroup()).isEqualTo(CoordinatorError.UNKNOWN_MEMBER_ID);
         assertThat(leader.joinGroup().members()).hasSize(1);
     }
 
     @Test
     void resumesAfterFailedWrite() {
         cluster.log.appendError = PartitionError.NOT_ENOUGH_REPLICAS;
-        assertThat(restartedFollower.joinGroup().error()).isEqualTo(GroupError.COORDINATOR_NOT_AVAILABLE);
+        assertThat(restartedFollower.joinGroup().error()).isEqualTo(CoordinatorError.COORDINATOR_NOT_AVAILABLE);
         cluster.log.appendError = PartitionError.NONE;
         assertThat(restartedFollower.joinGroup().generation()).isEqualTo(1);
         assertThat(restartedFollower.syncGroup().assignment()).asString(UTF_8).isEqualTo(follower.memberId);
@@ -127,8 +128,8 @@ class StaticMembershipTest {
     void keepsFencingAfterCoordinatorMoves() {
         restartedFollower.joinGroup();
         cluster.moveCoordinator(1);
-        assertThat(restartedFollower.sendHeartbeat()).isEqualTo(GroupError.NONE);
-        assertThat(follower.sendHeartbeat()).isEqualTo(GroupError.FENCED_INSTANCE_ID);
+        assertThat(restartedFollower.sendHeartbeat()).isEqualTo(CoordinatorError.NONE);
+        assertThat(follower.sendHeartbeat()).isEqualTo(CoordinatorError.FENCED_INSTANCE_ID);
     }
 
     @Test

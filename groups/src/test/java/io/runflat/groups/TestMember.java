@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PartitionId;
-import io.runflat.groups.model.GroupError;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.model.GroupProtocol;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.JoinRequest;
@@ -65,10 +65,10 @@ final class TestMember {
     static void completeRebalance(TestMember... members) {
         GroupCluster cluster = members[0].cluster;
         for (var join : Stream.of(members).map(TestMember::startJoin).toList()) {
-            assertThat(cluster.awaitResult(join).error()).isEqualTo(GroupError.NONE);
+            assertThat(cluster.awaitResult(join).error()).isEqualTo(CoordinatorError.NONE);
         }
         for (var sync : Stream.of(members).map(TestMember::startSync).toList()) {
-            assertThat(cluster.awaitResult(sync).error()).isEqualTo(GroupError.NONE);
+            assertThat(cluster.awaitResult(sync).error()).isEqualTo(CoordinatorError.NONE);
         }
     }
 
@@ -109,13 +109,13 @@ final class TestMember {
         return cluster.awaitResult(startSync());
     }
 
-    GroupError sendHeartbeat() {
+    CoordinatorError sendHeartbeat() {
         return cluster.runCall(
                 callback -> cluster.getLeader().sendHeartbeat(GROUP_ID, getIdentity(), generation, callback));
     }
 
     /** Sends a heartbeat every second, and returns the result of the last. */
-    GroupError sendHeartbeatsForMs(long durationMs) {
+    CoordinatorError sendHeartbeatsForMs(long durationMs) {
         for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 1_000) {
             sendHeartbeat();
             cluster.runForMs(1_000);
@@ -123,13 +123,13 @@ final class TestMember {
         return sendHeartbeat();
     }
 
-    GroupError commitOffset(PartitionId partitionId, long offset) {
+    CoordinatorError commitOffset(PartitionId partitionId, long offset) {
         return cluster.awaitResult(
                         cluster.startCommit(GroupCluster.createCommit(getIdentity(), generation, partitionId, offset)))
                 .getError(partitionId);
     }
 
-    GroupError leaveGroup() {
+    CoordinatorError leaveGroup() {
         ItemErrors<MemberIdentity> errors =
                 cluster.runCall(callback -> cluster.getLeader().leaveGroup(GROUP_ID, List.of(getIdentity()), callback));
         return errors.getError(getIdentity());

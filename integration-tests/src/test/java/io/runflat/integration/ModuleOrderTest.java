@@ -21,6 +21,7 @@ class ModuleOrderTest {
             "server",
             "kafka",
             "groups",
+            "coordinator",
             "replication",
             "lifecycle",
             "controller",
@@ -132,6 +133,7 @@ class ModuleOrderTest {
         String[] simulatedPackages = toPackages(List.of(
                 "server.node",
                 "groups",
+                "coordinator",
                 "replication",
                 "lifecycle",
                 "controller",

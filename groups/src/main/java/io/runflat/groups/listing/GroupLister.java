@@ -1,8 +1,8 @@
 package io.runflat.groups.listing;
 
 import io.runflat.common.EventLoop;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.listing.ListingBatch.PendingListing;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.ListingRequest;
 import io.runflat.metadata.ClusterImage;
@@ -52,7 +52,7 @@ public final class GroupLister {
         TopicInfo offsetsTopic = image.topicsByName().get(TopicInfo.OFFSETS_TOPIC_NAME);
         context.loop().execute(() -> {
             if (offsetsTopic == null) {
-                callback.accept(new GroupListing(GroupError.NONE, List.of()));
+                callback.accept(new GroupListing(CoordinatorError.NONE, List.of()));
                 return;
             }
             queuedListings.add(new PendingListing(

@@ -2,7 +2,7 @@ package io.runflat.groups.listing;
 
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
-import io.runflat.groups.model.GroupError;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.model.GroupListing;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
@@ -42,7 +42,7 @@ final class ListingBatch {
     private final long creationNanos;
 
     /** The partitions without a successful response, each with the error to report at the timeout. */
-    private final NavigableMap<PartitionId, GroupError> pendingErrors = new TreeMap<>();
+    private final NavigableMap<PartitionId, CoordinatorError> pendingErrors = new TreeMap<>();
 
     private final Map<QueryRoute, BrokerInfo> queriedBrokers = new HashMap<>();
     private final Map<Integer, List<GroupListing.Entry>> groupsByIndex = new HashMap<>();
@@ -60,7 +60,7 @@ final class ListingBatch {
                 .min()
                 .orElseThrow();
         for (int index = 0; index < offsetsTopic.partitions().size(); index++) {
-            pendingErrors.put(new PartitionId(offsetsTopic.id(), index), GroupError.COORDINATOR_NOT_AVAILABLE);
+            pendingErrors.put(new PartitionId(offsetsTopic.id(), index), CoordinatorError.COORDINATOR_NOT_AVAILABLE);
         }
     }
 
@@ -70,9 +70,9 @@ final class ListingBatch {
         }
         if (retryCount++ < Math.ceilDiv(context.timeoutMs(), RETRY_INTERVAL_MS)) {
             queryPartitionsFrom(pendingErrors.firstKey());
-        } else if (pendingErrors.containsValue(GroupError.NOT_COORDINATOR)) {
+        } else if (pendingErrors.containsValue(CoordinatorError.NOT_COORDINATOR)) {
             // Clients do not retry this error. A retry would keep a broker list that may lack the next coordinator.
-            failBatch(GroupError.NOT_COORDINATOR);
+            failBatch(CoordinatorError.NOT_COORDINATOR);
         } else {
             failBatch(pendingErrors.firstEntry().getValue());
         }
@@ -98,7 +98,7 @@ final class ListingBatch {
         PartitionInfo partition = image.findPartition(partitionId);
         BrokerInfo leader = partition == null ? null : image.brokers().get(partition.leader());
         if (leader == null || leader.fenced()) {
-            pendingErrors.put(partitionId, GroupError.NOT_COORDINATOR);
+            pendingErrors.put(partitionId, CoordinatorError.NOT_COORDINATOR);
 
         } else if (isImageConfirmed && maySkipCoordinator(image, partitionId, leader)) {
             completePartition(partitionId, List.of());
@@ -111,7 +111,8 @@ final class ListingBatch {
     }
 
     private boolean isCoordinatorUnreachable(PartitionId partitionId) {
-        return retryCount > SKIP_RETRY_COUNT && pendingErrors.get(partitionId) == GroupError.COORDINATOR_NOT_AVAILABLE;
+        return retryCount > SKIP_RETRY_COUNT
+                && pendingErrors.get(partitionId) == CoordinatorError.COORDINATOR_NOT_AVAILABLE;
     }
 
     private void queryViaReplicas(ClusterImage image, PartitionId partitionId, BrokerInfo leader) {
@@ -159,11 +160,11 @@ final class ListingBatch {
             if (!pendingErrors.containsKey(partitionId)) {
                 return;
             }
-            GroupError error = response.listing().error();
-            if (error == GroupError.NONE) {
+            CoordinatorError error = response.listing().error();
+            if (error == CoordinatorError.NONE) {
                 listings.forEach(listing -> listing.coverage().applyResponse(index, leader.id(), queryNanos, response));
                 completePartition(partitionId, response.listing().groups());
-            } else if (error == GroupError.MESSAGE_TOO_LARGE) {
+            } else if (error == CoordinatorError.MESSAGE_TOO_LARGE) {
                 failBatch(error);
             } else if (queriedBrokers.remove(route, leader) && query.relayTargetId() == null) {
                 // A relayed error does not make the coordinator reachable.
@@ -176,11 +177,11 @@ final class ListingBatch {
         groupsByIndex.put(partitionId.index(), groups);
         pendingErrors.remove(partitionId);
         if (pendingErrors.isEmpty()) {
-            finishBatch(GroupError.NONE);
+            finishBatch(CoordinatorError.NONE);
         }
     }
 
-    private GroupListing mergeGroups(GroupError error, BitSet indexes) {
+    private GroupListing mergeGroups(CoordinatorError error, BitSet indexes) {
         return new GroupListing(
                 error,
                 indexes.stream()
@@ -189,13 +190,13 @@ final class ListingBatch {
                         .toList());
     }
 
-    private void failBatch(GroupError error) {
+    private void failBatch(CoordinatorError error) {
         listings.forEach(listing -> listing.coverage().recordFailure());
         finishBatch(error);
     }
 
     /** A failed response also has the groups of the confirmed partitions, because Sarama ignores {@code error}. */
-    private void finishBatch(GroupError error) {
+    private void finishBatch(CoordinatorError error) {
         Map<BitSet, GroupListing> results = new HashMap<>();
         for (PendingListing listing : listings) {
             listing.callback()

@@ -3,8 +3,8 @@ package io.runflat.groups.listing;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
 import io.runflat.control.protocol.ControllerServices;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.listing.ListingQuery.Response;
-import io.runflat.groups.model.GroupError;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
@@ -89,8 +89,8 @@ final class ListingClient {
         void close() {
             connection.close();
             connectionsByBroker.remove(peerId, this);
-            callbacksByQuery.forEach((queryId, callback) -> loop.execute(
-                    () -> callback.accept(Response.createFailure(queryId, GroupError.COORDINATOR_NOT_AVAILABLE))));
+            callbacksByQuery.forEach((queryId, callback) -> loop.execute(() ->
+                    callback.accept(Response.createFailure(queryId, CoordinatorError.COORDINATOR_NOT_AVAILABLE))));
             callbacksByQuery.clear();
         }
     }

@@ -2,8 +2,8 @@ package io.runflat.groups.listing;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.listing.ListingQuery.Response;
-import io.runflat.groups.model.GroupError;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.Shards;
 import io.runflat.transport.Connection;
@@ -40,7 +40,7 @@ final class ListingConnection implements ConnectionListener {
         }
         BrokerInfo target = shards.getImage().brokers().get(query.relayTargetId());
         if (target == null) {
-            sendResponse(Response.createFailure(query.queryId(), GroupError.COORDINATOR_NOT_AVAILABLE));
+            sendResponse(Response.createFailure(query.queryId(), CoordinatorError.COORDINATOR_NOT_AVAILABLE));
         } else {
             ListingQuery relayed = new ListingQuery(
                     query.queryId(), query.partitionId(), query.requiresGroups(), query.maxOmissionAgeNanos(), null);
@@ -60,7 +60,7 @@ final class ListingConnection implements ConnectionListener {
             connection.send(message);
         } else {
             message.release();
-            sendResponse(Response.createFailure(response.queryId(), GroupError.MESSAGE_TOO_LARGE));
+            sendResponse(Response.createFailure(response.queryId(), CoordinatorError.MESSAGE_TOO_LARGE));
         }
     }
 }

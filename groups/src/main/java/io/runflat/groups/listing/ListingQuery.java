@@ -2,7 +2,7 @@ package io.runflat.groups.listing;
 
 import io.runflat.common.PartitionId;
 import io.runflat.common.codec.MessageCodec;
-import io.runflat.groups.model.GroupError;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.model.GroupListing;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +33,7 @@ record ListingQuery(
             long queryId, GroupListing listing, List<Integer> omittedClients, Map<Integer, Long> servedAgesNanos) {
         static final MessageCodec<Response> CODEC = MessageCodec.create(Response.class);
 
-        static Response createFailure(long queryId, GroupError error) {
+        static Response createFailure(long queryId, CoordinatorError error) {
             return new Response(queryId, GroupListing.createFailure(error), List.of(), Map.of());
         }
     }

@@ -1,6 +1,8 @@
 package io.runflat.groups.log;
 
 import io.runflat.common.PartitionId;
+import io.runflat.coordinator.CoordinatorError;
+import io.runflat.coordinator.StateMachine;
 import io.runflat.groups.log.LogEntry.Expiration;
 import io.runflat.groups.log.LogEntry.GroupChange;
 import io.runflat.groups.log.LogEntry.GroupDeletion;
@@ -11,7 +13,6 @@ import io.runflat.groups.log.LogEntry.RetentionRestart;
 import io.runflat.groups.log.LogEntry.StaticMemberBinding;
 import io.runflat.groups.log.LogEntry.StoredOffset;
 import io.runflat.groups.model.CommittedOffset;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupOffsets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,14 +24,12 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** The groups of one offsets topic partition, as a pure function of a committed log prefix. */
-public final class GroupStore {
+public final class GroupStore implements StateMachine<GroupChange> {
     /** Keeps an exported change near 256 KiB at the default metadata limit. */
     private static final int OFFSETS_PER_EXPORTED_CHANGE = 64;
 
     private final SortedMap<String, StoredGroup> groups = new TreeMap<>();
     private long heapBytes;
-
-    GroupStore() {}
 
     public @Nullable StoredGroup findGroup(String groupId) {
         return groups.get(groupId);
@@ -44,19 +43,20 @@ public final class GroupStore {
         StoredGroup stored = findGroup(groupId);
         List<StoredOffset> snapshot = stored == null ? List.of() : stored.getOffsetSnapshot();
         List<PartitionId> predecessorPartitions = stored == null ? List.of() : stored.getPredecessorPartitions();
-        return new GroupOffsets(GroupError.NONE, snapshot.size(), predecessorPartitions, () -> {
+        return new GroupOffsets(CoordinatorError.NONE, snapshot.size(), predecessorPartitions, () -> {
             SortedMap<PartitionId, CommittedOffset> offsets = new TreeMap<>();
             snapshot.forEach(offset -> offsets.put(offset.partitionId(), offset.value()));
             return offsets;
         });
     }
 
-    /** An estimate for all groups. */
+    @Override
     public long getHeapBytes() {
         return heapBytes;
     }
 
-    void applyChange(GroupChange change) {
+    @Override
+    public void applyChange(GroupChange change) {
         heapBytes -= getHeapBytes(change.groupId());
         changeGroup(change);
         heapBytes += getHeapBytes(change.groupId());
@@ -90,8 +90,8 @@ public final class GroupStore {
         }
     }
 
-    /** Returns immutable changes that turn an empty store into this one. Equal stores export equal lists. */
-    List<GroupChange> exportChanges() {
+    @Override
+    public List<GroupChange> exportChanges() {
         List<GroupChange> changes = new ArrayList<>();
         for (StoredGroup group : groups.values()) {
             changes.add(group.getMembership());

@@ -15,17 +15,11 @@ public sealed interface LogEntry {
     @WireTag(1)
     record ReadBarrier() implements LogEntry {}
 
-    /**
-     * One part of the state that results from the entries below {@code snapshotOffset}. Other entries may lie between
-     * that offset and the chunks, and between two chunks.
-     */
+    /** See {@link io.runflat.coordinator.Entry.SnapshotChunk}. */
     @WireTag(2)
     record SnapshotChunk(long snapshotOffset, int index, boolean last, List<GroupChange> changes) implements LogEntry {}
 
-    /**
-     * Takes effect only if it was appended in {@code leaderEpoch}, in which it was validated. An append can wait in a
-     * queue while the leadership moves away and back.
-     */
+    /** See {@link io.runflat.coordinator.Entry.Change}. */
     @WireTag(3)
     record Change(int leaderEpoch, GroupChange change) implements LogEntry {}
 

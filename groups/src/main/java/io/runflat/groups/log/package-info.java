@@ -1,4 +1,4 @@
-/** The replicated state of groups: its entries in the offsets topic, their replay, and snapshots. */
+/** The replicated state of groups: its entries in the offsets topic, and the store that results from them. */
 @NullMarked
 package io.runflat.groups.log;
 

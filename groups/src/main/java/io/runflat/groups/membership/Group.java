@@ -1,8 +1,8 @@
 package io.runflat.groups.membership;
 
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.log.LogEntry.Membership;
 import io.runflat.groups.model.GroupDescription;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupState;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.JoinRequest;
@@ -58,8 +58,8 @@ public final class Group {
 
     public void processSync(SyncRequest request, Consumer<SyncResult> callback) {
         Member member = members.findByIdentity(request.member());
-        GroupError error = checkSync(request);
-        if (member == null || error != GroupError.NONE) {
+        CoordinatorError error = checkSync(request);
+        if (member == null || error != CoordinatorError.NONE) {
             callback.accept(SyncResult.createFailure(error));
             return;
         }
@@ -72,7 +72,7 @@ public final class Group {
         }
     }
 
-    public GroupError processHeartbeat(MemberIdentity identity, int generation) {
+    public CoordinatorError processHeartbeat(MemberIdentity identity, int generation) {
         return renewSession(identity, generation, GroupState.PREPARING_REBALANCE);
     }
 
@@ -80,16 +80,16 @@ public final class Group {
      * Checks the sender of an offset commit, and counts the commit as its heartbeat. Members may commit while the
      * others join, but not between the start of a generation and its assignment.
      */
-    public GroupError admitCommit(MemberIdentity identity, int generation) {
+    public CoordinatorError admitCommit(MemberIdentity identity, int generation) {
         if (generation < 0 && getState() == GroupState.EMPTY) {
-            return GroupError.NONE;
+            return CoordinatorError.NONE;
         }
         return renewSession(identity, generation, GroupState.COMPLETING_REBALANCE);
     }
 
     /** An identity without a member ID names a static member by its instance ID. */
     public ItemErrors<MemberIdentity> processLeave(List<MemberIdentity> identities) {
-        Map<MemberIdentity, GroupError> rejected = new HashMap<>();
+        Map<MemberIdentity, CoordinatorError> rejected = new HashMap<>();
         Set<Member> leaving = new LinkedHashSet<>();
         for (MemberIdentity identity : new LinkedHashSet<>(identities)) {
             Member member = identity.memberId().isEmpty()
@@ -102,7 +102,7 @@ public final class Group {
             }
         }
         rebalancer.removeMembers(List.copyOf(leaving), "left");
-        return new ItemErrors<>(GroupError.NONE, rejected);
+        return new ItemErrors<>(CoordinatorError.NONE, rejected);
     }
 
     /** Returns whether the group has no members or only consumers, whose subscriptions the coordinator can read. */
@@ -135,41 +135,43 @@ public final class Group {
                         ? member.createDescription(member.getMetadata(protocolName), member.getAssignment())
                         : member.createDescription(Member.NO_BYTES, Member.NO_BYTES))
                 .toList();
-        return new GroupDescription(GroupError.NONE, getState(), getProtocolType(), protocolName, described);
+        return new GroupDescription(CoordinatorError.NONE, getState(), getProtocolType(), protocolName, described);
     }
 
-    /** Cancels all timeouts and fails the pending requests with {@link GroupError#NOT_COORDINATOR}. */
+    /** Cancels all timeouts and fails the pending requests with {@link CoordinatorError#NOT_COORDINATOR}. */
     public void close() {
         rebalancer.close();
     }
 
-    private GroupError renewSession(MemberIdentity identity, int generation, GroupState rejectingState) {
+    private CoordinatorError renewSession(MemberIdentity identity, int generation, GroupState rejectingState) {
         Member member = members.findByIdentity(identity);
-        GroupError error = checkGeneration(identity, generation);
-        if (member == null || error != GroupError.NONE) {
+        CoordinatorError error = checkGeneration(identity, generation);
+        if (member == null || error != CoordinatorError.NONE) {
             return error;
         }
         member.renewSession();
-        return getState() == rejectingState ? GroupError.REBALANCE_IN_PROGRESS : GroupError.NONE;
+        return getState() == rejectingState ? CoordinatorError.REBALANCE_IN_PROGRESS : CoordinatorError.NONE;
     }
 
-    private GroupError checkGeneration(MemberIdentity identity, int generation) {
+    private CoordinatorError checkGeneration(MemberIdentity identity, int generation) {
         if (members.findByIdentity(identity) == null) {
             return members.getIdentityError(identity);
         }
-        return generation == rebalancer.getGeneration() ? GroupError.NONE : GroupError.ILLEGAL_GENERATION;
+        return generation == rebalancer.getGeneration() ? CoordinatorError.NONE : CoordinatorError.ILLEGAL_GENERATION;
     }
 
-    private GroupError checkSync(SyncRequest request) {
-        GroupError error = checkGeneration(request.member(), request.generation());
-        if (error != GroupError.NONE) {
+    private CoordinatorError checkSync(SyncRequest request) {
+        CoordinatorError error = checkGeneration(request.member(), request.generation());
+        if (error != CoordinatorError.NONE) {
             return error;
         }
         if (isMismatch(request.protocolType(), getProtocolType())
                 || isMismatch(request.protocolName(), rebalancer.getProtocolName())) {
-            return GroupError.INCONSISTENT_GROUP_PROTOCOL;
+            return CoordinatorError.INCONSISTENT_GROUP_PROTOCOL;
         }
-        return getState() == GroupState.PREPARING_REBALANCE ? GroupError.REBALANCE_IN_PROGRESS : GroupError.NONE;
+        return getState() == GroupState.PREPARING_REBALANCE
+                ? CoordinatorError.REBALANCE_IN_PROGRESS
+                : CoordinatorError.NONE;
     }
 
     private static boolean isMismatch(@Nullable String requested, String actual) {

@@ -2,7 +2,8 @@ package io.runflat.groups.membership;
 
 import io.runflat.common.ClusterClock;
 import io.runflat.common.EventLoop;
-import io.runflat.groups.log.LogWriter;
+import io.runflat.coordinator.LogWriter;
+import io.runflat.groups.log.LogEntry.GroupChange;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupMemory;
 import java.util.random.RandomGenerator;
@@ -14,4 +15,4 @@ public record GroupContext(
         EventLoop loop,
         ClusterClock clock,
         RandomGenerator random,
-        LogWriter writer) {}
+        LogWriter<GroupChange> writer) {}

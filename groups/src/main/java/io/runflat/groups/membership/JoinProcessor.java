@@ -1,9 +1,9 @@
 package io.runflat.groups.membership;
 
 import io.runflat.common.CodeProbes;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.log.HeapEstimates;
 import io.runflat.groups.log.LogEntry.StaticMemberBinding;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupState;
 import io.runflat.groups.model.JoinRequest;
 import io.runflat.groups.model.JoinResult;
@@ -35,9 +35,9 @@ final class JoinProcessor {
         Member known = memberId.isEmpty() ? members.findByInstanceId(instanceId) : members.findByIdentity(identity);
         if (!hasCapacity(known) || !admitGrowth(request, known)) {
             rebalancer.getPendingIds().removeId(memberId);
-            callback.accept(JoinResult.createFailure(GroupError.GROUP_MAX_SIZE_REACHED, ""));
+            callback.accept(JoinResult.createFailure(CoordinatorError.GROUP_MAX_SIZE_REACHED, ""));
         } else if (!isCompatible(request)) {
-            callback.accept(JoinResult.createFailure(GroupError.INCONSISTENT_GROUP_PROTOCOL, memberId));
+            callback.accept(JoinResult.createFailure(CoordinatorError.INCONSISTENT_GROUP_PROTOCOL, memberId));
         } else if (memberId.isEmpty() && instanceId != null) {
             joinStaticMember(request, instanceId, known, callback);
         } else if (memberId.isEmpty()) {
@@ -83,7 +83,7 @@ final class JoinProcessor {
         String memberId = generateMemberId(request.profile().clientId());
         if (request.memberIdRequired()) {
             rebalancer.getPendingIds().addId(memberId, request.profile().sessionTimeoutMs());
-            callback.accept(JoinResult.createFailure(GroupError.MEMBER_ID_REQUIRED, memberId));
+            callback.accept(JoinResult.createFailure(CoordinatorError.MEMBER_ID_REQUIRED, memberId));
         } else {
             addDynamicMember(request, memberId, callback);
         }
@@ -131,12 +131,12 @@ final class JoinProcessor {
             }
         }
         int generation = rebalancer.getGeneration();
-        Consumer<GroupError> onWritten = error -> {
+        Consumer<CoordinatorError> onWritten = error -> {
             Member member = members.findByIdentity(identity);
-            if (error != GroupError.NONE) {
+            if (error != CoordinatorError.NONE) {
                 callback.accept(JoinResult.createFailure(error, ""));
             } else if (rebalancer.getState() == GroupState.DEAD) {
-                callback.accept(JoinResult.createFailure(GroupError.NOT_COORDINATOR, ""));
+                callback.accept(JoinResult.createFailure(CoordinatorError.NOT_COORDINATOR, ""));
             } else if (member == null) {
                 callback.accept(JoinResult.createFailure(members.getIdentityError(identity), ""));
             } else if (previous != null && rebalancer.isCurrent(GroupState.STABLE, generation)) {

@@ -1,8 +1,8 @@
 package io.runflat.groups.membership;
 
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.log.HeapEstimates;
 import io.runflat.groups.log.LogEntry.StoredMember;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupProtocol;
 import io.runflat.groups.model.JoinResult;
@@ -122,7 +122,7 @@ final class Member {
     /** Fails an earlier join request, which this one retries. */
     void awaitJoin(Consumer<JoinResult> callback) {
         if (joinCallback != null) {
-            joinCallback.accept(JoinResult.createFailure(GroupError.REBALANCE_IN_PROGRESS, getId()));
+            joinCallback.accept(JoinResult.createFailure(CoordinatorError.REBALANCE_IN_PROGRESS, getId()));
         }
         joinCallback = callback;
     }
@@ -138,7 +138,7 @@ final class Member {
 
     /** Fails an earlier sync request, which this one retries. */
     void awaitSync(Consumer<SyncResult> callback) {
-        completeSync(SyncResult.createFailure(GroupError.REBALANCE_IN_PROGRESS));
+        completeSync(SyncResult.createFailure(CoordinatorError.REBALANCE_IN_PROGRESS));
         syncCallback = callback;
     }
 
@@ -151,8 +151,8 @@ final class Member {
     }
 
     /** Ends the session and fails the pending requests with {@code error}. */
-    void close(GroupError error) {
-        completeJoin(JoinResult.createFailure(error, error == GroupError.UNKNOWN_MEMBER_ID ? "" : getId()));
+    void close(CoordinatorError error) {
+        completeJoin(JoinResult.createFailure(error, error == CoordinatorError.UNKNOWN_MEMBER_ID ? "" : getId()));
         completeSync(SyncResult.createFailure(error));
         sessionTimeout.cancelTask();
         memory.releaseBytes();

@@ -1,6 +1,6 @@
 package io.runflat.groups.membership;
 
-import io.runflat.groups.model.GroupError;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.model.GroupProtocol;
 import io.runflat.groups.model.MemberIdentity;
 import io.runflat.groups.model.MemberProfile;
@@ -54,10 +54,10 @@ final class Members {
      * Returns why {@link #findByIdentity} found no member. An empty member ID was never fenced: librdkafka clears its
      * ID at its session timeout and still commits with its instance ID, and must be able to rejoin.
      */
-    GroupError getIdentityError(MemberIdentity identity) {
+    CoordinatorError getIdentityError(MemberIdentity identity) {
         return identity.memberId().isEmpty() || findByInstanceId(identity.instanceId()) == null
-                ? GroupError.UNKNOWN_MEMBER_ID
-                : GroupError.FENCED_INSTANCE_ID;
+                ? CoordinatorError.UNKNOWN_MEMBER_ID
+                : CoordinatorError.FENCED_INSTANCE_ID;
     }
 
     void addMember(Member member) {
@@ -69,7 +69,7 @@ final class Members {
     }
 
     /** Fails the member's pending requests with {@code error}. */
-    void removeMember(Member member, GroupError error) {
+    void removeMember(Member member, CoordinatorError error) {
         membersById.remove(member.getId());
         if (member.getInstanceId() != null) {
             membersByInstanceId.remove(member.getInstanceId());

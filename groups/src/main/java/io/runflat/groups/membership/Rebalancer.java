@@ -1,10 +1,10 @@
 package io.runflat.groups.membership;
 
 import io.runflat.common.CodeProbes;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.log.HeapEstimates;
 import io.runflat.groups.log.LogEntry.Membership;
 import io.runflat.groups.log.LogEntry.StoredMember;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupState;
 import io.runflat.groups.model.JoinResult;
@@ -134,7 +134,7 @@ final class Rebalancer {
 
     /** Fences {@code previous}. Its successor inherits its assignment and leadership. */
     Member replaceMember(Member previous, MemberIdentity identity, MemberProfile profile) {
-        members.removeMember(previous, GroupError.FENCED_INSTANCE_ID);
+        members.removeMember(previous, CoordinatorError.FENCED_INSTANCE_ID);
         Member member = addMember(identity, profile);
         member.setAssignment(previous.getAssignment());
         if (leaderId.equals(previous.getId())) {
@@ -145,7 +145,7 @@ final class Rebalancer {
 
     void removeMembers(List<Member> removed, String reason) {
         for (Member member : removed) {
-            members.removeMember(member, GroupError.UNKNOWN_MEMBER_ID);
+            members.removeMember(member, CoordinatorError.UNKNOWN_MEMBER_ID);
             prepareRebalance("member " + member.getId() + " " + reason);
         }
         advanceState();
@@ -157,7 +157,7 @@ final class Rebalancer {
             return;
         }
         LOG.info("Group {} starts a rebalance after generation {}: {}", groupId, generation, reason);
-        failSyncs(GroupError.REBALANCE_IN_PROGRESS);
+        failSyncs(CoordinatorError.REBALANCE_IN_PROGRESS);
         inInitialDelay = state == GroupState.EMPTY;
         state = GroupState.PREPARING_REBALANCE;
         int rebalanceTimeoutMs = members.getMaxRebalanceTimeoutMs();
@@ -194,7 +194,7 @@ final class Rebalancer {
         writeMembership(error -> {
             if (!isCurrent(GroupState.COMPLETING_REBALANCE, assignedGeneration)) {
                 CodeProbes.recordHit("groups.assignment_superseded");
-            } else if (error == GroupError.NONE) {
+            } else if (error == CoordinatorError.NONE) {
                 state = GroupState.STABLE;
                 LOG.info(
                         "Group {} is stable in generation {} with {} members",
@@ -205,7 +205,7 @@ final class Rebalancer {
             } else {
                 CodeProbes.recordHit("groups.assignment_write_failed");
                 failSyncs(error);
-                if (error == GroupError.MESSAGE_TOO_LARGE) {
+                if (error == CoordinatorError.MESSAGE_TOO_LARGE) {
                     members.getAll().forEach(member -> member.setAssignment(Member.NO_BYTES));
                 }
                 prepareRebalance("writing the assignment failed with " + error);
@@ -213,7 +213,7 @@ final class Rebalancer {
         });
     }
 
-    void writeMembership(Consumer<GroupError> callback) {
+    void writeMembership(Consumer<CoordinatorError> callback) {
         List<StoredMember> stored =
                 members.getAll().stream().map(Member::toStoredMember).toList();
         boolean keepsTopics =
@@ -224,14 +224,14 @@ final class Rebalancer {
                 new Membership(groupId, generation, protocolType, protocolName, leaderId, stored, timestampMs, null);
         long heapBytes = HeapEstimates.estimateMembership(membership);
         if (!stored.isEmpty() && !context.memory().admitGrowth(heapBytes - writtenBytes, false)) {
-            context.loop().execute(() -> callback.accept(GroupError.MESSAGE_TOO_LARGE));
+            context.loop().execute(() -> callback.accept(CoordinatorError.MESSAGE_TOO_LARGE));
             return;
         }
         lastMembership = membership;
         GroupMemory.Reservation growth = context.memory().reserveBytes(Math.max(heapBytes - writtenBytes, 0));
         context.writer().writeChange(membership, error -> {
             growth.releaseBytes();
-            if (error == GroupError.NONE) {
+            if (error == CoordinatorError.NONE) {
                 writtenBytes = heapBytes;
             }
             callback.accept(error);
@@ -246,7 +246,7 @@ final class Rebalancer {
                         .map(other -> other.createDescription(other.getMetadata(protocolName), Member.NO_BYTES))
                         .toList();
         return new JoinResult(
-                GroupError.NONE,
+                CoordinatorError.NONE,
                 member.getId(),
                 generation,
                 protocolType,
@@ -257,7 +257,7 @@ final class Rebalancer {
     }
 
     SyncResult createSyncResult(Member member) {
-        return new SyncResult(GroupError.NONE, protocolType, protocolName, member.getAssignment());
+        return new SyncResult(CoordinatorError.NONE, protocolType, protocolName, member.getAssignment());
     }
 
     /** Fails the pending requests. Writes that complete later have no effect on this instance. */
@@ -266,7 +266,8 @@ final class Rebalancer {
         phaseTimeout.cancelTask();
         pendingIds.removeAll();
         memory.releaseBytes();
-        members.findMatching(_ -> true).forEach(member -> members.removeMember(member, GroupError.NOT_COORDINATOR));
+        members.findMatching(_ -> true)
+                .forEach(member -> members.removeMember(member, CoordinatorError.NOT_COORDINATOR));
     }
 
     /** Excludes the members. The collections and timers of a group take about as much as one member. */
@@ -302,7 +303,7 @@ final class Rebalancer {
         for (Member member :
                 members.findMatching(member -> !member.isAwaitingJoin() && member.getInstanceId() == null)) {
             LOG.info("Group {} removes member {}, which exceeded the rebalance timeout", groupId, member.getId());
-            members.removeMember(member, GroupError.UNKNOWN_MEMBER_ID);
+            members.removeMember(member, CoordinatorError.UNKNOWN_MEMBER_ID);
         }
         List<Member> joined = members.findMatching(Member::isAwaitingJoin);
         if (members.isEmpty()) {
@@ -349,7 +350,7 @@ final class Rebalancer {
             if (!isCurrent(GroupState.EMPTY, emptyGeneration)) {
                 return;
             }
-            if (error == GroupError.NONE) {
+            if (error == CoordinatorError.NONE) {
                 emptyStateCommitted = true;
                 advanceState();
             } else {
@@ -358,7 +359,7 @@ final class Rebalancer {
         });
     }
 
-    private void failSyncs(GroupError error) {
+    private void failSyncs(CoordinatorError error) {
         members.getAll().forEach(member -> member.completeSync(SyncResult.createFailure(error)));
     }
 }

@@ -1,6 +1,7 @@
 package io.runflat.groups.model;
 
 import io.runflat.common.PartitionId;
+import io.runflat.coordinator.CoordinatorError;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -16,11 +17,11 @@ import java.util.function.ToIntFunction;
  *     loop
  */
 public record GroupOffsets(
-        GroupError error,
+        CoordinatorError error,
         int offsetCount,
         List<PartitionId> predecessorPartitions,
         Supplier<SortedMap<PartitionId, CommittedOffset>> mapFactory) {
-    public static GroupOffsets createFailure(GroupError error) {
+    public static GroupOffsets createFailure(CoordinatorError error) {
         return new GroupOffsets(error, 0, List.of(), Collections::emptySortedMap);
     }
 

@@ -1,5 +1,6 @@
 package io.runflat.groups.model;
 
+import io.runflat.coordinator.CoordinatorError;
 import java.util.Map;
 
 /**
@@ -7,12 +8,12 @@ import java.util.Map;
  *
  * @param error the result of every item that is not in {@code rejectedItems}
  */
-public record ItemErrors<T>(GroupError error, Map<T, GroupError> rejectedItems) {
-    public static <T> ItemErrors<T> createUniform(GroupError error) {
+public record ItemErrors<T>(CoordinatorError error, Map<T, CoordinatorError> rejectedItems) {
+    public static <T> ItemErrors<T> createUniform(CoordinatorError error) {
         return new ItemErrors<>(error, Map.of());
     }
 
-    public GroupError getError(T item) {
+    public CoordinatorError getError(T item) {
         return rejectedItems.getOrDefault(item, error);
     }
 }

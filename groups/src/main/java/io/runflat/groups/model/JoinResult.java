@@ -1,5 +1,6 @@
 package io.runflat.groups.model;
 
+import io.runflat.coordinator.CoordinatorError;
 import java.util.List;
 
 /**
@@ -7,7 +8,7 @@ import java.util.List;
  * @param skipAssignment whether the leader must keep the current assignment instead of computing one
  */
 public record JoinResult(
-        GroupError error,
+        CoordinatorError error,
         String memberId,
         int generation,
         String protocolType,
@@ -15,7 +16,7 @@ public record JoinResult(
         String leaderId,
         List<MemberDescription> members,
         boolean skipAssignment) {
-    public static JoinResult createFailure(GroupError error, String memberId) {
+    public static JoinResult createFailure(CoordinatorError error, String memberId) {
         return new JoinResult(error, memberId, -1, "", "", "", List.of(), false);
     }
 }

@@ -1,7 +1,9 @@
 package io.runflat.groups.model;
 
-public record SyncResult(GroupError error, String protocolType, String protocolName, byte[] assignment) {
-    public static SyncResult createFailure(GroupError error) {
+import io.runflat.coordinator.CoordinatorError;
+
+public record SyncResult(CoordinatorError error, String protocolType, String protocolName, byte[] assignment) {
+    public static SyncResult createFailure(CoordinatorError error) {
         return new SyncResult(error, "", "", new byte[0]);
     }
 }

@@ -36,9 +36,9 @@ class EntryBatchesTest {
     void preservesFormatOfEveryChange() {
         LogEntry entry = createEntry(null, null);
 
-        assertThat(ByteBufUtil.hexDump(EntryBatches.encodeBatch(entry, 17))).isEqualTo(VERSION_3_BATCH);
+        assertThat(ByteBufUtil.hexDump(LogEntryBatches.encodeBatch(entry, 17))).isEqualTo(VERSION_3_BATCH);
         for (String batch : List.of(VERSION_1_BATCH, VERSION_3_BATCH)) {
-            assertThat(EntryBatches.decodeBatch(Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(batch)), 0))
+            assertThat(LogEntryBatches.decodeBatch(Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(batch)), 0))
                     .usingRecursiveComparison()
                     .isEqualTo(entry);
         }
@@ -51,7 +51,7 @@ class EntryBatchesTest {
         MessageCodec<Version1Entry> codec = MessageCodec.create(Version1Entry.class);
 
         for (LogEntry entry : List.of(createEntry(null, null), createEntry(18L, true))) {
-            Version1Entry.BatchRecord actual = decodeVersion1Record(EntryBatches.encodeBatch(entry, 17));
+            Version1Entry.BatchRecord actual = decodeVersion1Record(LogEntryBatches.encodeBatch(entry, 17));
 
             assertThat(actual.key()).isEqualTo(expected.key());
             assertThat(codec.encode(codec.decode(actual.value()))).isEqualTo(expected.value());

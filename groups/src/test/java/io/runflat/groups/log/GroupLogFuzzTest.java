@@ -17,7 +17,7 @@ class GroupLogFuzzTest extends FuzzTest {
     @Override
     protected List<byte[]> createSeeds() {
         ByteBuf batch = Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(EntryBatchesTest.VERSION_1_BATCH));
-        LogEntry.SnapshotChunk chunk = (LogEntry.SnapshotChunk) EntryBatches.decodeBatch(batch, 0);
+        LogEntry.SnapshotChunk chunk = (LogEntry.SnapshotChunk) LogEntryBatches.decodeBatch(batch, 0);
         List<FuzzMessage> changes = new ArrayList<>();
         List<byte[]> seeds = new ArrayList<>();
         for (LogEntry.GroupChange change : chunk.changes()) {
@@ -30,7 +30,7 @@ class GroupLogFuzzTest extends FuzzTest {
 
     private static FuzzMessage encodeRecord(LogEntry entry) {
         return new FuzzMessage(
-                0, ByteBufUtil.getBytes(EntryBatches.encodeBatch(entry, 0).skipBytes(RecordBatches.HEADER_SIZE)));
+                0, ByteBufUtil.getBytes(LogEntryBatches.encodeBatch(entry, 0).skipBytes(RecordBatches.HEADER_SIZE)));
     }
 
     @Override
@@ -54,7 +54,7 @@ class GroupLogFuzzTest extends FuzzTest {
         RecordBatches.writeEmptyBatch(batch, 1, 0, 1);
         batch.writeBytes(record).setInt(Long.BYTES, batch.writerIndex() - Long.BYTES - Integer.BYTES);
         try {
-            return switch (EntryBatches.decodeBatch(batch, 0)) {
+            return switch (LogEntryBatches.decodeBatch(batch, 0)) {
                 case LogEntry.Change change -> List.of(change.change());
                 case LogEntry.SnapshotChunk chunk -> chunk.changes();
                 case LogEntry.ReadBarrier _ -> List.of();

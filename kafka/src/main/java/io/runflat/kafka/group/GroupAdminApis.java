@@ -3,9 +3,9 @@ package io.runflat.kafka.group;
 import static io.runflat.kafka.group.GroupErrors.toErrorCode;
 
 import io.runflat.control.protocol.RequestOrigin;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.GroupCoordinators;
 import io.runflat.groups.model.GroupDescription;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.GroupState;
 import io.runflat.groups.model.ListingRequest;
@@ -94,7 +94,7 @@ final class GroupAdminApis implements ApiFamily {
         DescribedGroup described = new DescribedGroup()
                 .setGroupId(groupId)
                 .setGroupState(
-                        group.error() == GroupError.GROUP_AUTHORIZATION_FAILED ? "" : getStateName(group.state()))
+                        group.error() == CoordinatorError.GROUP_AUTHORIZATION_FAILED ? "" : getStateName(group.state()))
                 .setProtocolType(group.protocolType())
                 .setProtocolData(group.protocolName())
                 .setMembers(group.members().stream()
@@ -107,7 +107,7 @@ final class GroupAdminApis implements ApiFamily {
                                 .setMemberAssignment(member.assignment()))
                         .toList());
         // Older versions report an unknown group only by its state.
-        if (group.error() != GroupError.GROUP_ID_NOT_FOUND || version >= FIRST_DESCRIBE_VERSION_WITH_NOT_FOUND) {
+        if (group.error() != CoordinatorError.GROUP_ID_NOT_FOUND || version >= FIRST_DESCRIBE_VERSION_WITH_NOT_FOUND) {
             described.setErrorCode(toErrorCode(group.error()));
         }
         return described;
@@ -172,7 +172,7 @@ final class GroupAdminApis implements ApiFamily {
         MultiGroupRequest.serveGroups(
                 context,
                 request.groupsNames(),
-                new MultiGroupRequest.Call<GroupError>(
+                new MultiGroupRequest.Call<CoordinatorError>(
                         AclOperation.DELETE,
                         (groupId, callback) -> coordinators.deleteGroup(groupId, origin, callback),
                         _ -> 0,

@@ -1,12 +1,12 @@
 package io.runflat.kafka.group;
 
-import io.runflat.groups.model.GroupError;
+import io.runflat.coordinator.CoordinatorError;
 import org.apache.kafka.common.protocol.Errors;
 
 final class GroupErrors {
     private GroupErrors() {}
 
-    static short toErrorCode(GroupError error) {
+    static short toErrorCode(CoordinatorError error) {
         return Errors.valueOf(error.name()).code();
     }
 }

@@ -2,8 +2,8 @@ package io.runflat.kafka.group;
 
 import static io.runflat.kafka.group.GroupErrors.toErrorCode;
 
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.GroupCoordinators;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupProtocol;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.JoinRequest;
@@ -87,7 +87,8 @@ final class MembershipApis implements ApiFamily {
         short version = context.getVersion();
         if (request.protocols().size() > MAX_PROTOCOL_COUNT) {
             context.sendResponse(createJoinResponse(
-                    JoinResult.createFailure(GroupError.INCONSISTENT_GROUP_PROTOCOL, request.memberId()), version));
+                    JoinResult.createFailure(CoordinatorError.INCONSISTENT_GROUP_PROTOCOL, request.memberId()),
+                    version));
             return;
         }
         MemberProfile profile = new MemberProfile(
@@ -115,7 +116,8 @@ final class MembershipApis implements ApiFamily {
     }
 
     private static JoinGroupResponseData createJoinResponse(JoinResult result, short version) {
-        boolean omitsProtocol = result.error() != GroupError.NONE && version >= FIRST_JOIN_VERSION_WITH_NULL_PROTOCOL;
+        boolean omitsProtocol =
+                result.error() != CoordinatorError.NONE && version >= FIRST_JOIN_VERSION_WITH_NULL_PROTOCOL;
         return new JoinGroupResponseData()
                 .setErrorCode(toErrorCode(result.error()))
                 .setMemberId(result.memberId())
@@ -162,7 +164,8 @@ final class MembershipApis implements ApiFamily {
         MemberIdentity member = new MemberIdentity(request.memberId(), request.groupInstanceId());
         coordinators.sendHeartbeat(request.groupId(), member, request.generationId(), error -> {
             // Clients do not expect that code here, and no session starts before loading has finished.
-            GroupError reported = error == GroupError.COORDINATOR_LOAD_IN_PROGRESS ? GroupError.NONE : error;
+            CoordinatorError reported =
+                    error == CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS ? CoordinatorError.NONE : error;
             context.sendResponse(new HeartbeatResponseData().setErrorCode(toErrorCode(reported)));
         });
     }
@@ -188,7 +191,7 @@ final class MembershipApis implements ApiFamily {
     private static LeaveGroupResponseData createBatchedLeaveResponse(
             List<MemberIdentity> members, ItemErrors<MemberIdentity> errors) {
         LeaveGroupResponseData response = new LeaveGroupResponseData().setErrorCode(toErrorCode(errors.error()));
-        if (errors.error() == GroupError.NONE) {
+        if (errors.error() == CoordinatorError.NONE) {
             response.setMembers(members.stream()
                     .map(member -> new MemberResponse()
                             .setMemberId(member.memberId())

@@ -1,6 +1,6 @@
 package io.runflat.kafka.group;
 
-import io.runflat.groups.model.GroupError;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.metadata.security.AclOperation;
 import java.util.Collection;
@@ -35,7 +35,7 @@ final class MultiGroupRequest<R> {
             AclOperation operation,
             BiConsumer<String, Consumer<R>> askCoordinator,
             ToIntFunction<R> countItems,
-            Function<GroupError, R> createFailure) {}
+            Function<CoordinatorError, R> createFailure) {}
 
     private final RequestContext context;
     private final Call<R> call;
@@ -87,7 +87,7 @@ final class MultiGroupRequest<R> {
             if (context.getPermissions().isAllowedOnGroup(call.operation(), groupIds.get(index))) {
                 call.askCoordinator().accept(groupIds.get(index), callback);
             } else {
-                callback.accept(call.createFailure().apply(GroupError.GROUP_AUTHORIZATION_FAILED));
+                callback.accept(call.createFailure().apply(CoordinatorError.GROUP_AUTHORIZATION_FAILED));
             }
         }
     }
@@ -99,7 +99,7 @@ final class MultiGroupRequest<R> {
                         || count == 0
                         || context.tryReserveHeap((long) count * RequestContext.ITEM_HEAP_BYTES)
                 ? result
-                : call.createFailure().apply(GroupError.COORDINATOR_LOAD_IN_PROGRESS);
+                : call.createFailure().apply(CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS);
     }
 
     private void finishWindow(int endIndex) {

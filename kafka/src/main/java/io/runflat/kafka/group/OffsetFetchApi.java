@@ -4,9 +4,9 @@ import static io.runflat.kafka.group.GroupErrors.toErrorCode;
 
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.GroupCoordinators;
 import io.runflat.groups.model.CommittedOffset;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupOffsets;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
@@ -126,7 +126,9 @@ final class OffsetFetchApi implements ApiFamily {
     /** Older Java clients treat COORDINATOR_NOT_AVAILABLE as fatal in this API. */
     private static short getErrorCode(GroupOffsets result) {
         return toErrorCode(
-                result.error() == GroupError.COORDINATOR_NOT_AVAILABLE ? GroupError.NOT_COORDINATOR : result.error());
+                result.error() == CoordinatorError.COORDINATOR_NOT_AVAILABLE
+                        ? CoordinatorError.NOT_COORDINATOR
+                        : result.error());
     }
 
     private OffsetFetchResponseGroup createGroupResponse(

@@ -3,10 +3,10 @@ package io.runflat.kafka.group;
 import static io.runflat.kafka.group.GroupErrors.toErrorCode;
 
 import io.runflat.common.PartitionId;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.GroupCoordinators;
 import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.CommittedOffset;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.MemberIdentity;
 import io.runflat.kafka.api.AccessRule;
@@ -152,7 +152,7 @@ final class OffsetWriteApis implements ApiFamily {
                 .setTopics(new OffsetDeleteResponseData.OffsetDeleteResponseTopicCollection(
                         request.topics().size()))
                 .setErrorCode(toErrorCode(errors.error()));
-        if (errors.error() != GroupError.NONE) {
+        if (errors.error() != CoordinatorError.NONE) {
             return response;
         }
         for (var topic : request.topics()) {
@@ -178,7 +178,9 @@ final class OffsetWriteApis implements ApiFamily {
         if (partitionId == null) {
             return resolved.missingError().code();
         }
-        GroupError error = errors.getError(partitionId);
-        return error == GroupError.MESSAGE_TOO_LARGE ? Errors.INVALID_COMMIT_OFFSET_SIZE.code() : toErrorCode(error);
+        CoordinatorError error = errors.getError(partitionId);
+        return error == CoordinatorError.MESSAGE_TOO_LARGE
+                ? Errors.INVALID_COMMIT_OFFSET_SIZE.code()
+                : toErrorCode(error);
     }
 }

@@ -4,8 +4,8 @@ import static io.runflat.groups.GroupCluster.GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.GroupCluster;
-import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupPosition;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.protocol.ClientSoftware;
@@ -357,7 +357,7 @@ class MembershipApisTest {
 
     @ParameterizedTest
     @EnumSource
-    void mapsEveryGroupError(GroupError error) {
+    void mapsEveryGroupError(CoordinatorError error) {
         assertThat(Errors.forCode(GroupErrors.toErrorCode(error)).name()).isEqualTo(error.name());
     }
 

@@ -1,8 +1,6 @@
-package io.runflat.groups;
+package io.runflat.coordinator;
 
 import io.runflat.common.EventLoop;
-import io.runflat.groups.log.ReadQueue;
-import io.runflat.groups.model.GroupError;
 import io.runflat.replication.Partition;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,7 +36,7 @@ final class ConfirmedResponses {
     <T> void runRequest(
             long arrivalNanos,
             Consumer<Consumer<T>> request,
-            Function<GroupError, T> createFailure,
+            Function<CoordinatorError, T> createFailure,
             Consumer<T> callback) {
         Reply<T> reply = new Reply<>(arrivalNanos, createFailure, callback);
         request.accept(reply::acceptResult);
@@ -64,12 +62,12 @@ final class ConfirmedResponses {
 
     private final class Reply<T> {
         private final long arrivalNanos;
-        private final Function<GroupError, T> createFailure;
+        private final Function<CoordinatorError, T> createFailure;
         private final Consumer<T> callback;
         private boolean hasResult;
         private boolean isHeld;
 
-        Reply(long arrivalNanos, Function<GroupError, T> createFailure, Consumer<T> callback) {
+        Reply(long arrivalNanos, Function<CoordinatorError, T> createFailure, Consumer<T> callback) {
             this.arrivalNanos = arrivalNanos;
             this.createFailure = createFailure;
             this.callback = callback;
@@ -80,7 +78,7 @@ final class ConfirmedResponses {
             if (!isHeld) {
                 confirmations.addConfirmation(
                         arrivalNanos,
-                        error -> callback.accept(error == GroupError.NONE ? result : createFailure.apply(error)));
+                        error -> callback.accept(error == CoordinatorError.NONE ? result : createFailure.apply(error)));
             } else if (heldReplies.remove(this)) {
                 callback.accept(result);
             }
@@ -88,7 +86,7 @@ final class ConfirmedResponses {
 
         /** The group keeps the request, as it does for a client that has disconnected. */
         void failHeldRequest() {
-            acceptResult(createFailure.apply(GroupError.NOT_COORDINATOR));
+            acceptResult(createFailure.apply(CoordinatorError.NOT_COORDINATOR));
         }
     }
 }

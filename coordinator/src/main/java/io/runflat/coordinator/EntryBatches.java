@@ -1,19 +1,16 @@
-package io.runflat.groups.log;
+package io.runflat.coordinator;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.codec.MessageCodec;
-import io.runflat.groups.log.LogEntry.GroupChange;
 import java.util.Arrays;
 
 /** Stores each entry as a version 2 batch of one uncompressed record, whose key is the format version. */
-final class EntryBatches {
+public final class EntryBatches {
     private static final byte[] FORMAT_VERSION = {1};
     private static final int LENGTH_INDEX = 8;
-    private static final MessageCodec<LogEntry> ENTRY_CODEC = MessageCodec.create(LogEntry.class);
-    private static final MessageCodec<GroupChange> CHANGE_CODEC = MessageCodec.create(GroupChange.class);
     private static final MessageCodec<BatchRecord> RECORD_CODEC = MessageCodec.create(BatchRecord.class);
 
     /**
@@ -24,7 +21,7 @@ final class EntryBatches {
 
     private EntryBatches() {}
 
-    static ByteBuf encodeBatch(LogEntry entry, long timestampMs) {
+    public static ByteBuf encodeBatch(byte[] value, long timestampMs) {
         ByteBuf batch = Unpooled.buffer()
                 .writeLong(0) // base offset
                 .writeInt(0) // length
@@ -39,24 +36,20 @@ final class EntryBatches {
                 .writeShort(-1) // producer epoch
                 .writeInt(-1) // base sequence
                 .writeInt(1); // record count
-        RECORD_CODEC.encode(new BatchRecord((byte) 0, 0, 0, FORMAT_VERSION, ENTRY_CODEC.encode(entry), 0), batch);
+        RECORD_CODEC.encode(new BatchRecord((byte) 0, 0, 0, FORMAT_VERSION, value, 0), batch);
         batch.setInt(LENGTH_INDEX, batch.writerIndex() - LENGTH_INDEX - Integer.BYTES);
         RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, timestampMs);
         return batch;
     }
 
     /** @throws MalformedDataException if the batch at {@code index} does not hold one entry of a known format */
-    static LogEntry decodeBatch(ByteBuf source, int index) {
+    public static byte[] decodeBatch(ByteBuf source, int index) {
         int recordSize = RecordBatches.getSize(source, index) - RecordBatches.HEADER_SIZE;
         BatchRecord stored = RECORD_CODEC.decode(source.slice(index + RecordBatches.HEADER_SIZE, recordSize));
         if (!Arrays.equals(stored.key(), FORMAT_VERSION)) {
-            throw new MalformedDataException("Group entry has format version " + Arrays.toString(stored.key())
+            throw new MalformedDataException("Coordinator entry has format version " + Arrays.toString(stored.key())
                     + "; expected " + Arrays.toString(FORMAT_VERSION));
         }
-        return ENTRY_CODEC.decode(stored.value());
-    }
-
-    static int computeSize(GroupChange change) {
-        return CHANGE_CODEC.encode(change).length;
+        return stored.value();
     }
 }

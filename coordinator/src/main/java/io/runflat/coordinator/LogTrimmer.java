@@ -1,11 +1,8 @@
-package io.runflat.groups.log;
+package io.runflat.coordinator;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
-import io.runflat.groups.log.LogEntry.GroupChange;
-import io.runflat.groups.log.LogEntry.SnapshotChunk;
-import io.runflat.groups.model.GroupConfig;
-import io.runflat.groups.model.GroupError;
+import io.runflat.coordinator.Entry.SnapshotChunk;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import java.util.List;
@@ -14,30 +11,33 @@ import java.util.List;
  * Bounds the leader's log: writes a snapshot of the committed state, one chunk at a time, and then raises the log start
  * offset to the offset at which the snapshot was taken. Owned by the shard's event loop, for one leader epoch.
  *
- * <p>It trims only for a snapshot that {@link GroupLogReplayer} has read back completely. So an interrupted snapshot is
+ * <p>It trims only for a snapshot that {@link LogReplayer} has read back completely. So an interrupted snapshot is
  * harmless, and a new leader finishes the trim that its predecessor missed.
  */
-public final class LogTrimmer {
+final class LogTrimmer<C> {
     private static final int CHUNK_BYTES = 256 * 1024;
     private static final long RETRY_DELAY_MS = 1_000;
 
     private final Partition partition;
     private final EventLoop loop;
-    private final GroupConfig config;
-    private final GroupLogReplayer replayer;
-    private final LogWriter writer;
+    private final CoordinatorConfig config;
+    private final LogReplayer<C, ?> replayer;
+    private final LogWriter<C> writer;
+    private final EntryFormat<C> format;
     private final Runnable onIdle;
     private boolean busy;
     private boolean closed;
 
     /** {@code onIdle} runs when another call of {@link #trimIfDue} may be useful. */
-    public LogTrimmer(
+    LogTrimmer(
             Partition partition,
             EventLoop loop,
-            GroupConfig config,
-            GroupLogReplayer replayer,
-            LogWriter writer,
+            CoordinatorConfig config,
+            LogReplayer<C, ?> replayer,
+            LogWriter<C> writer,
+            EntryFormat<C> format,
             Runnable onIdle) {
+        this.format = format;
         this.partition = partition;
         this.loop = loop;
         this.config = config;
@@ -47,13 +47,13 @@ public final class LogTrimmer {
     }
 
     /** Requires a replayer that is caught up. */
-    public void trimIfDue() {
+    void trimIfDue() {
         if (busy) {
             return;
         }
         if (replayer.getSnapshotOffset() > partition.getLogStartOffset()) {
             busy = true;
-            CodeProbes.recordHit("groups.log_trimmed");
+            CodeProbes.recordHit("coordinator.log_trimmed");
             partition.advanceLogStartOffset(
                     replayer.getSnapshotOffset(),
                     config.commitTimeoutMs(),
@@ -64,7 +64,7 @@ public final class LogTrimmer {
         }
     }
 
-    public void close() {
+    void close() {
         closed = true;
     }
 
@@ -73,13 +73,14 @@ public final class LogTrimmer {
         return partition.findLostRange(partition.getLogStartOffset()) != null;
     }
 
-    private void writeChunks(long snapshotOffset, int chunkIndex, List<GroupChange> remaining) {
+    private void writeChunks(long snapshotOffset, int chunkIndex, List<C> remaining) {
         int changeCount = countChangesInChunk(remaining);
         boolean last = changeCount == remaining.size();
-        SnapshotChunk chunk = new SnapshotChunk(snapshotOffset, chunkIndex, last, remaining.subList(0, changeCount));
+        SnapshotChunk<C> chunk =
+                new SnapshotChunk<>(snapshotOffset, chunkIndex, last, remaining.subList(0, changeCount));
         writer.writeChunk(chunk, error -> {
-            if (error != GroupError.NONE || (closed && !last)) {
-                CodeProbes.recordHit("groups.snapshot_interrupted");
+            if (error != CoordinatorError.NONE || (closed && !last)) {
+                CodeProbes.recordHit("coordinator.snapshot_interrupted");
                 finishStep(false);
             } else if (last) {
                 finishStep(true);
@@ -89,10 +90,10 @@ public final class LogTrimmer {
         });
     }
 
-    private static int countChangesInChunk(List<GroupChange> changes) {
+    private int countChangesInChunk(List<C> changes) {
         int changeCount = 0;
         for (int bytes = 0; bytes < CHUNK_BYTES && changeCount < changes.size(); changeCount++) {
-            bytes += EntryBatches.computeSize(changes.get(changeCount));
+            bytes += format.computeSize(changes.get(changeCount));
         }
         return changeCount;
     }

@@ -1,11 +1,9 @@
-package io.runflat.groups.log;
+package io.runflat.coordinator;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
-import io.runflat.groups.log.LogEntry.Change;
-import io.runflat.groups.log.LogEntry.GroupChange;
-import io.runflat.groups.log.LogEntry.SnapshotChunk;
-import io.runflat.groups.model.GroupError;
+import io.runflat.coordinator.Entry.Change;
+import io.runflat.coordinator.Entry.SnapshotChunk;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import java.util.LinkedHashSet;
@@ -15,37 +13,39 @@ import java.util.function.Consumer;
 /**
  * Appends entries to an offsets topic partition. Owned by the shard's event loop.
  *
- * <p>A callback never runs inline, and receives {@link GroupError#NONE} once the entry is committed. The writer changes
- * no state: an entry takes effect when {@link GroupLogReplayer} reads it, whatever its callback was told.
+ * <p>A callback never runs inline, and receives {@link CoordinatorError#NONE} once the entry is committed. The writer
+ * changes no state: an entry takes effect when {@link LogReplayer} reads it, whatever its callback was told.
  */
-public final class LogWriter {
+public final class LogWriter<C> {
     public static final int MAX_CHANGE_BYTES = 4 << 20;
 
     private final Partition partition;
     private final EventLoop loop;
+    private final EntryFormat<C> format;
     private final int timeoutMs;
     private final SequencedSet<Long> pendingWriteIndexes = new LinkedHashSet<>();
-    private Consumer<Change> changeListener = _ -> {};
+    private Consumer<Change<C>> changeListener = _ -> {};
     private long writeCount;
 
-    public LogWriter(Partition partition, EventLoop loop, int timeoutMs) {
+    LogWriter(Partition partition, EventLoop loop, EntryFormat<C> format, int timeoutMs) {
+        this.format = format;
         this.partition = partition;
         this.loop = loop;
         this.timeoutMs = timeoutMs;
     }
 
     /** {@code listener} runs inline, before the append of each change. */
-    public void setChangeListener(Consumer<Change> listener) {
+    public void setChangeListener(Consumer<Change<C>> listener) {
         changeListener = listener;
     }
 
-    public void writeChange(GroupChange change, Consumer<GroupError> callback) {
+    public void writeChange(C change, Consumer<CoordinatorError> callback) {
         int leaderEpoch = partition.getInfo().leaderEpoch();
-        Change entry = new Change(leaderEpoch, change);
+        Change<C> entry = new Change<>(leaderEpoch, change);
         changeListener.accept(entry);
         writeEntry(entry, MAX_CHANGE_BYTES, error -> {
             boolean sameEpoch = partition.getInfo().leaderEpoch() == leaderEpoch;
-            callback.accept(sameEpoch ? error : GroupError.NOT_COORDINATOR);
+            callback.accept(sameEpoch ? error : CoordinatorError.NOT_COORDINATOR);
         });
     }
 
@@ -59,14 +59,15 @@ public final class LogWriter {
         return pendingWriteIndexes.isEmpty() || pendingWriteIndexes.getFirst() >= count;
     }
 
-    void writeChunk(SnapshotChunk chunk, Consumer<GroupError> callback) {
+    void writeChunk(SnapshotChunk<C> chunk, Consumer<CoordinatorError> callback) {
         writeEntry(chunk, Integer.MAX_VALUE, callback);
     }
 
-    private void writeEntry(LogEntry entry, int maxBytes, Consumer<GroupError> callback) {
-        ByteBuf batch = EntryBatches.encodeBatch(entry, loop.getClock().getWallClockMs());
+    private void writeEntry(Entry<C> entry, int maxBytes, Consumer<CoordinatorError> callback) {
+        ByteBuf batch = EntryBatches.encodeBatch(
+                format.encodeEntry(entry), loop.getClock().getWallClockMs());
         if (batch.readableBytes() > maxBytes) {
-            loop.execute(() -> callback.accept(GroupError.MESSAGE_TOO_LARGE));
+            loop.execute(() -> callback.accept(CoordinatorError.MESSAGE_TOO_LARGE));
         } else {
             long writeIndex = writeCount++;
             pendingWriteIndexes.add(writeIndex);
@@ -77,17 +78,17 @@ public final class LogWriter {
                     timeoutMs,
                     (error, _) -> loop.execute(() -> {
                         pendingWriteIndexes.remove(writeIndex);
-                        callback.accept(toGroupError(error));
+                        callback.accept(toCoordinatorError(error));
                     }));
         }
         batch.release();
     }
 
-    private static GroupError toGroupError(PartitionError error) {
+    private static CoordinatorError toCoordinatorError(PartitionError error) {
         return switch (error) {
-            case NONE -> GroupError.NONE;
-            case NOT_LEADER_OR_FOLLOWER, STORAGE_ERROR -> GroupError.NOT_COORDINATOR;
-            default -> GroupError.COORDINATOR_NOT_AVAILABLE;
+            case NONE -> CoordinatorError.NONE;
+            case NOT_LEADER_OR_FOLLOWER, STORAGE_ERROR -> CoordinatorError.NOT_COORDINATOR;
+            default -> CoordinatorError.COORDINATOR_NOT_AVAILABLE;
         };
     }
 }

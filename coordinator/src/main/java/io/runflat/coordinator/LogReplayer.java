@@ -1,36 +1,39 @@
-package io.runflat.groups.log;
+package io.runflat.coordinator;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
-import io.runflat.groups.log.LogEntry.Change;
-import io.runflat.groups.log.LogEntry.ReadBarrier;
-import io.runflat.groups.log.LogEntry.SnapshotChunk;
+import io.runflat.coordinator.Entry.Change;
+import io.runflat.coordinator.Entry.SnapshotChunk;
 import io.runflat.replication.Partition;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.ReadStatus;
 import java.util.Objects;
-import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies the committed entries of one replica to a {@link GroupStore}, in the same way on the leader and on followers.
- * Owned by the shard's event loop.
+ * Applies the committed entries of one replica to a {@link StateMachine}, in the same way on the leader and on
+ * followers. Owned by the shard's event loop.
  *
  * <p>A trimmed log takes two passes. The first looks for a complete snapshot whose offset is in the log, and ignores
  * all other entries. The second applies the changes from that offset on, and ignores the contents of snapshots.
  */
-public final class GroupLogReplayer {
-    public static final int NO_LEADER_EPOCH = -1;
+public final class LogReplayer<C, S extends StateMachine<C>> {
+    public interface Listener<C> {
+        void onChangeApplied(Change<C> change);
 
-    private static final Logger LOG = LoggerFactory.getLogger(GroupLogReplayer.class);
+        void onSnapshotLoaded();
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(LogReplayer.class);
     private static final int MAX_BYTES_PER_READ = 256 * 1024;
     private static final int MAX_READS_PER_STEP = 4;
 
-    public enum Progress {
+    enum Progress {
         /** The store reflects every entry below the high watermark. */
         CAUGHT_UP,
         /** Entries remain, and the next step can read them. */
@@ -46,8 +49,10 @@ public final class GroupLogReplayer {
     }
 
     private final Partition partition;
-    private IntConsumer offsetChangeListener = _ -> {};
-    private GroupStore store = new GroupStore();
+    private final EntryFormat<C> format;
+    private final Supplier<S> storeFactory;
+    private @Nullable Listener<C> listener;
+    private S store;
     private long nextOffset;
     private boolean searchingSnapshot;
     private @Nullable PartialSnapshot partialSnapshot;
@@ -57,27 +62,26 @@ public final class GroupLogReplayer {
     private boolean snapshotLost;
     private long reportedFailureOffset = -1;
 
-    public GroupLogReplayer(Partition partition) {
+    LogReplayer(Partition partition, EntryFormat<C> format, Supplier<S> storeFactory) {
         this.partition = partition;
+        this.format = format;
+        this.storeFactory = storeFactory;
+        this.store = storeFactory.get();
     }
 
-    /**
-     * {@code listener} gets the leader epoch of each applied commit or deletion of offsets, and
-     * {@link #NO_LEADER_EPOCH} for a loaded snapshot.
-     */
-    public void setOffsetChangeListener(IntConsumer listener) {
-        offsetChangeListener = listener;
+    public void setListener(Listener<C> listener) {
+        this.listener = listener;
     }
 
     /** Complete only while {@link #replayStep} returns {@link Progress#CAUGHT_UP}. A later step may replace it. */
-    public GroupStore getStore() {
+    public S getStore() {
         return store;
     }
 
     /** Applies a bounded number of bytes, so that a long replay does not delay the shard's other partitions. */
-    public Progress replayStep() {
+    Progress replayStep() {
         if (nextOffset < partition.getLogStartOffset() || nextOffset > partition.getHighWatermark()) {
-            CodeProbes.recordHit("groups.replay_restarted");
+            CodeProbes.recordHit("coordinator.replay_restarted");
             restartReplay();
         }
         for (int readCount = 0;
@@ -98,8 +102,8 @@ public final class GroupLogReplayer {
     }
 
     /** Discards the store and continues from the log start offset. */
-    public void restartReplay() {
-        store = new GroupStore();
+    void restartReplay() {
+        store = storeFactory.get();
         nextOffset = partition.getLogStartOffset();
         searchingSnapshot = nextOffset > 0;
         partialSnapshot = null;
@@ -110,14 +114,14 @@ public final class GroupLogReplayer {
     }
 
     /** Applies the remaining log to an empty store. For a leader whose snapshot was lost in a forced election. */
-    public void restartWithoutSnapshot() {
+    void restartWithoutSnapshot() {
         restartReplay();
         searchingSnapshot = false;
         snapshotLost = true;
     }
 
     /** Requires that the last step returned {@link Progress#RANGE_LOST}. The store then lacks the range's changes. */
-    public OffsetRange skipLostRange() {
+    OffsetRange skipLostRange() {
         OffsetRange range = Objects.requireNonNull(partition.findLostRange(nextOffset));
         nextOffset = range.endOffset();
         return range;
@@ -162,38 +166,36 @@ public final class GroupLogReplayer {
         int index = startIndex;
         while (index < startIndex + length && RecordBatches.getBaseOffset(source, index) == nextOffset) {
             int size = RecordBatches.getSize(source, index);
-            LogEntry entry = EntryBatches.decodeBatch(source, index);
+            Entry<C> entry = format.decodeEntry(EntryBatches.decodeBatch(source, index));
             nextOffset++;
             bytesSinceSnapshot += size;
             switch (entry) {
-                case Change change -> {
+                case Change<C> change -> {
                     if (change.leaderEpoch() != RecordBatches.getLeaderEpoch(source, index)) {
-                        CodeProbes.recordHit("groups.outdated_change_ignored");
+                        CodeProbes.recordHit("coordinator.outdated_change_ignored");
                     } else if (!searchingSnapshot) {
                         applyChange(change);
                     }
                 }
-                case SnapshotChunk chunk -> applyChunk(chunk, size);
-                case ReadBarrier _ -> {}
+                case SnapshotChunk<C> chunk -> applyChunk(chunk, size);
+                case Entry.Empty<C> _ -> {}
             }
             index += size;
         }
     }
 
-    private void applyChange(Change change) {
+    private void applyChange(Change<C> change) {
         store.applyChange(change.change());
-        switch (change.change()) {
-            case LogEntry.OffsetCommit _, LogEntry.OffsetDeletion _, LogEntry.GroupDeletion _ ->
-                offsetChangeListener.accept(change.leaderEpoch());
-            default -> {}
+        if (listener != null) {
+            listener.onChangeApplied(change);
         }
     }
 
-    private void applyChunk(SnapshotChunk chunk, int size) {
+    private void applyChunk(SnapshotChunk<C> chunk, int size) {
         PartialSnapshot snapshot = chunk.index() == 0 ? new PartialSnapshot(chunk.snapshotOffset()) : partialSnapshot;
         partialSnapshot = null;
         if (snapshot == null || snapshot.offset != chunk.snapshotOffset() || snapshot.chunkCount != chunk.index()) {
-            CodeProbes.recordHit("groups.snapshot_chunk_ignored");
+            CodeProbes.recordHit("coordinator.snapshot_chunk_ignored");
             return;
         }
         snapshot.chunkCount++;
@@ -214,18 +216,20 @@ public final class GroupLogReplayer {
         bytesSinceSnapshot = 0;
         snapshotLost = false;
         if (searchingSnapshot) {
-            CodeProbes.recordHit("groups.snapshot_loaded");
+            CodeProbes.recordHit("coordinator.snapshot_loaded");
             searchingSnapshot = false;
             store = snapshot.store;
             nextOffset = snapshot.offset;
-            offsetChangeListener.accept(NO_LEADER_EPOCH);
+            if (listener != null) {
+                listener.onSnapshotLoaded();
+            }
         }
     }
 
     /** The consecutive chunks read so far. {@code store} is filled only in the first pass. */
-    private static final class PartialSnapshot {
+    private final class PartialSnapshot {
         final long offset;
-        final GroupStore store = new GroupStore();
+        final S store = storeFactory.get();
         int chunkCount;
         long sizeBytes;
 

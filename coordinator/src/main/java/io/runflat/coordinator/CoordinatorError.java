@@ -1,9 +1,9 @@
-package io.runflat.groups.model;
+package io.runflat.coordinator;
 
 import io.runflat.common.WireTag;
 
-/** The result of a group request. Each name is that of a Kafka error code. */
-public enum GroupError {
+/** The result of a request to a coordinator. Each name is that of a Kafka error code. */
+public enum CoordinatorError {
     @WireTag(0)
     NONE,
     /** After a write, the outcome is unknown. */

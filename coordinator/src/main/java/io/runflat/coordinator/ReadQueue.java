@@ -1,7 +1,6 @@
-package io.runflat.groups.log;
+package io.runflat.coordinator;
 
 import io.runflat.common.EventLoop;
-import io.runflat.groups.model.GroupError;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import java.util.ArrayDeque;
@@ -14,33 +13,33 @@ import java.util.function.Consumer;
  * A leader that was replaced without noticing therefore cannot return offsets that its successor has overwritten. A
  * read writes nothing, so it also works while the partition rejects writes. Owned by the shard's event loop.
  */
-public final class ReadQueue {
+final class ReadQueue {
     private static final long POLL_INTERVAL_MS = 1;
 
-    private record Read(long arrivalNanos, long earlierWriteCount, Consumer<GroupError> callback) {}
+    private record Read(long arrivalNanos, long earlierWriteCount, Consumer<CoordinatorError> callback) {}
 
     private final Partition partition;
     private final EventLoop loop;
-    private final LogWriter writer;
+    private final LogWriter<?> writer;
     private final long timeoutNanos;
     private final Queue<Read> reads = new ArrayDeque<>();
     private boolean pollScheduled;
 
-    public ReadQueue(Partition partition, EventLoop loop, LogWriter writer, int timeoutMs) {
+    ReadQueue(Partition partition, EventLoop loop, LogWriter<?> writer, int timeoutMs) {
         this.partition = partition;
         this.loop = loop;
         this.writer = writer;
         this.timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     }
 
-    /** {@code callback} never runs inline, and receives {@link GroupError#NONE} if the read may proceed. */
-    public void addRead(Consumer<GroupError> callback) {
+    /** {@code callback} never runs inline, and receives {@link CoordinatorError#NONE} if the read may proceed. */
+    void addRead(Consumer<CoordinatorError> callback) {
         reads.add(new Read(loop.getClock().getMonotonicNanos(), writer.getWriteCount(), callback));
         schedulePoll(0);
     }
 
     /** Like {@link #addRead}, for a request of {@code arrivalNanos} that waits for no write. */
-    public void addConfirmation(long arrivalNanos, Consumer<GroupError> callback) {
+    void addConfirmation(long arrivalNanos, Consumer<CoordinatorError> callback) {
         reads.add(new Read(arrivalNanos, 0, callback));
         schedulePoll(0);
     }
@@ -56,14 +55,14 @@ public final class ReadQueue {
         pollScheduled = false;
         while (!reads.isEmpty()) {
             Read read = reads.element();
-            GroupError error;
+            CoordinatorError error;
             if (partition.isClosed() || partition.checkLeader(Partition.ANY_EPOCH) != PartitionError.NONE) {
-                error = GroupError.NOT_COORDINATOR;
+                error = CoordinatorError.NOT_COORDINATOR;
             } else if (partition.confirmLeadershipAfter(read.arrivalNanos())
                     && writer.hasCompletedWrites(read.earlierWriteCount())) {
-                error = GroupError.NONE;
+                error = CoordinatorError.NONE;
             } else if (loop.getClock().getMonotonicNanos() - read.arrivalNanos() >= timeoutNanos) {
-                error = GroupError.COORDINATOR_NOT_AVAILABLE;
+                error = CoordinatorError.COORDINATOR_NOT_AVAILABLE;
             } else {
                 schedulePoll(POLL_INTERVAL_MS);
                 return;

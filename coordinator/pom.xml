@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+  xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.runflat</groupId>
+    <artifactId>runflat</artifactId>
+    <version>0.4.0</version>
+  </parent>
+
+  <artifactId>runflat-coordinator</artifactId>
+  <description>State machines on the replicas of the offsets topic</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.runflat</groupId>
+      <artifactId>runflat-replication</artifactId>
+    </dependency>
+  </dependencies>
+</project>

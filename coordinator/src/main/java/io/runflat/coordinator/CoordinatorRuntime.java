@@ -1,0 +1,277 @@
+package io.runflat.coordinator;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.EventLoop;
+import io.runflat.coordinator.LogReplayer.Progress;
+import io.runflat.metadata.BrokerSetting;
+import io.runflat.replication.Partition;
+import io.runflat.replication.PartitionError;
+import io.runflat.replication.Shard;
+import io.runflat.storage.OffsetRange;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows one local replica of the offsets topic, and serves requests while that replica leads. Owned by the shard's
+ * event loop.
+ *
+ * <p>A request is served only if the leader's epoch marker is committed and every entry below the high watermark is
+ * applied, so it sees every write that any coordinator has acknowledged up to this epoch. A read of the store needs no
+ * marker if the whole log is committed, because an elected leader has every acknowledged entry.
+ *
+ * @param <C> a change of the store
+ * @param <S> the store, which every replica has
+ * @param <L> the leader's other state
+ */
+public final class CoordinatorRuntime<C, S extends StateMachine<C>, L extends Leadership> {
+    /** The part of a coordinator that knows its state. */
+    public interface Service<S, L> {
+        S createStore();
+
+        /** Runs once per leader epoch, when the store is complete. */
+        L startLeadership();
+
+        void onStoreResized(long heapBytes);
+
+        /** The replica is deleted, or its directory has failed. */
+        void onClosed();
+    }
+
+    private record Term<C, L>(int leaderEpoch, L leadership, LogTrimmer<C> trimmer) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorRuntime.class);
+    private static final long READ_RETRY_DELAY_MS = 1_000;
+
+    private final CoordinatorConfig config;
+    private final Shard shard;
+    private final BooleanSupplier hasLease;
+    private final EventLoop loop;
+    private final Partition partition;
+    private final EntryFormat<C> format;
+    private final Service<S, L> service;
+    private final LogReplayer<C, S> replayer;
+    private final LogWriter<C> writer;
+    private final ReadQueue reads;
+    private final ConfirmedResponses replies;
+    private @Nullable Term<C, L> term;
+
+    private boolean refreshScheduled;
+    private int lossReportedEpoch = -1;
+    private int replayedForcedElectionEpoch = -1;
+
+    /** Calls only {@link Service#createStore} before {@link #start}. */
+    public CoordinatorRuntime(
+            CoordinatorConfig config,
+            Shard shard,
+            BooleanSupplier hasLease,
+            Partition partition,
+            EntryFormat<C> format,
+            Service<S, L> service) {
+        this.config = config;
+        this.shard = shard;
+        this.hasLease = hasLease;
+        this.loop = shard.getLoop();
+        this.partition = partition;
+        this.format = format;
+        this.service = service;
+        this.replayer = new LogReplayer<>(partition, format, service::createStore);
+        this.writer = new LogWriter<>(partition, loop, format, config.commitTimeoutMs());
+        this.reads = new ReadQueue(partition, loop, writer, config.commitTimeoutMs());
+        // With a queue of their own, heartbeats do not wait behind a read that waits for a write.
+        this.replies = new ConfirmedResponses(
+                partition, loop, new ReadQueue(partition, loop, writer, config.commitTimeoutMs()));
+    }
+
+    public void start() {
+        partition.addListener(() -> {
+            refreshState();
+            if (partition.isClosed()) {
+                service.onClosed();
+            }
+        });
+        scheduleRefresh(0);
+    }
+
+    public LogReplayer<C, S> getReplayer() {
+        return replayer;
+    }
+
+    public LogWriter<C> getWriter() {
+        return writer;
+    }
+
+    /** For monitoring only, because this replica may have been replaced. */
+    public boolean hasLeadership() {
+        return term != null;
+    }
+
+    /** Runs {@code request} inline if this replica coordinates. See {@link ConfirmedResponses} for its response. */
+    public <T> void respondToRequest(
+            long arrivalNanos,
+            BiConsumer<L, Consumer<T>> request,
+            Function<CoordinatorError, T> createFailure,
+            Consumer<T> callback) {
+        runAsLeader(
+                leader -> replies.runRequest(
+                        arrivalNanos, reply -> request.accept(leader, reply), createFailure, callback),
+                error -> callback.accept(createFailure.apply(error)));
+    }
+
+    /** Replays the log, and returns {@link CoordinatorError#NONE} if this replica can then write. */
+    public CoordinatorError checkCoordinator() {
+        return refreshState() && term != null ? CoordinatorError.NONE : getRejectionError();
+    }
+
+    /** Runs exactly one of the two arguments, inline, and without a confirmation of the leadership. */
+    public void runAsLeader(Consumer<L> request, Consumer<CoordinatorError> onRejected) {
+        boolean caughtUp = refreshState();
+        if (term != null && caughtUp) {
+            request.accept(term.leadership());
+        } else {
+            onRejected.accept(getRejectionError());
+        }
+    }
+
+    /** Runs exactly one of the two arguments. The store reflects every write that was acknowledged before this call. */
+    public void readStore(Consumer<S> read, Consumer<CoordinatorError> onFailed) {
+        serveRead(
+                () -> reads.addRead(error -> {
+                    if (error == CoordinatorError.NONE) {
+                        serveRead(() -> read.accept(replayer.getStore()), onFailed);
+                    } else {
+                        onFailed.accept(error);
+                    }
+                }),
+                onFailed);
+    }
+
+    /** Like {@link #runAsLeader}, for a request that only reads the store. */
+    private void serveRead(Runnable read, Consumer<CoordinatorError> onRejected) {
+        if (refreshState()
+                && (term != null || (isLeader() && partition.getHighWatermark() == partition.getLogEndOffset()))) {
+            read.run();
+        } else {
+            onRejected.accept(getRejectionError());
+        }
+    }
+
+    private CoordinatorError getRejectionError() {
+        if (isLeader()) {
+            return partition.isLeadershipConfirmed()
+                    ? CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS
+                    : CoordinatorError.COORDINATOR_NOT_AVAILABLE;
+        }
+        return !partition.isClosed() && partition.isLeadershipExpected() && hasLease.getAsBoolean()
+                ? CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS
+                : CoordinatorError.NOT_COORDINATOR;
+    }
+
+    private boolean isLeader() {
+        return !partition.isClosed() && partition.checkLeader(Partition.ANY_EPOCH) == PartitionError.NONE;
+    }
+
+    /** Follows the replica's role and log. Returns whether every committed entry is applied. */
+    private boolean refreshState() {
+        boolean eligible = isLeader() && partition.isEpochMarkerCommitted();
+        if (term != null
+                && (!eligible || term.leaderEpoch() != partition.getInfo().leaderEpoch())) {
+            LOG.debug(
+                    "Stopped coordinating offsets topic partition {}",
+                    partition.getId().index());
+            term.leadership().close();
+            term.trimmer().close();
+            term = null;
+        }
+        if (partition.isClosed() || !replayLog(eligible)) {
+            return false;
+        }
+        if (eligible) {
+            if (term == null) {
+                term = startTerm();
+            }
+            term.trimmer().trimIfDue();
+        }
+        return true;
+    }
+
+    private boolean replayLog(boolean leading) {
+        int forcedElectionEpoch = partition.getInfo().forcedElectionEpoch();
+        if (isLeader() && forcedElectionEpoch != replayedForcedElectionEpoch) {
+            // A forced election may have removed entries that this replica applied earlier.
+            replayedForcedElectionEpoch = forcedElectionEpoch;
+            replayer.restartReplay();
+        }
+        Progress progress = replayer.replayStep();
+        service.onStoreResized(replayer.getStore().getHeapBytes());
+        switch (progress) {
+            case CAUGHT_UP, READ_PENDING -> {}
+            case MORE_AVAILABLE -> scheduleRefresh(0);
+            case FAILED -> scheduleRefresh(READ_RETRY_DELAY_MS);
+            case RANGE_LOST -> handleLostRange(leading);
+            case SNAPSHOT_MISSING -> {
+                if (leading) {
+                    recoverFromLostSnapshot();
+                }
+            }
+        }
+        return progress == Progress.CAUGHT_UP;
+    }
+
+    /** A follower waits until its leader has replaced the range with a snapshot. */
+    private void handleLostRange(boolean leading) {
+        if (leading && shard.getImage().overrides().skipsLostOffsetsRanges()) {
+            OffsetRange range = replayer.skipLostRange();
+            LOG.warn(
+                    "Skipped the lost {} of offsets topic partition {}; its groups may have outdated or no offsets",
+                    range,
+                    partition.getId().index());
+            scheduleRefresh(0);
+            return;
+        }
+        if (leading && lossReportedEpoch != partition.getInfo().leaderEpoch()) {
+            lossReportedEpoch = partition.getInfo().leaderEpoch();
+            LOG.error(
+                    "Offsets topic partition {} has a lost range, so its groups have no coordinator. Restore the segment, or set {}=true to continue without the commits in that range",
+                    partition.getId().index(),
+                    BrokerSetting.OFFSETS_SKIP_LOST_RANGES.getName());
+        }
+        scheduleRefresh(READ_RETRY_DELAY_MS);
+    }
+
+    private void recoverFromLostSnapshot() {
+        CodeProbes.recordHit("coordinator.snapshot_lost");
+        LOG.error(
+                "Offsets topic partition {} has no complete snapshot after a forced election or a lost range; offsets committed below log start offset {} are lost",
+                partition.getId().index(),
+                partition.getLogStartOffset());
+        replayer.restartWithoutSnapshot();
+        scheduleRefresh(0);
+    }
+
+    private Term<C, L> startTerm() {
+        int leaderEpoch = partition.getInfo().leaderEpoch();
+        LOG.debug(
+                "Coordinating offsets topic partition {} in leader epoch {}",
+                partition.getId().index(),
+                leaderEpoch);
+        return new Term<>(
+                leaderEpoch,
+                service.startLeadership(),
+                new LogTrimmer<>(partition, loop, config, replayer, writer, format, this::refreshState));
+    }
+
+    private void scheduleRefresh(long delayMs) {
+        if (!refreshScheduled) {
+            refreshScheduled = true;
+            loop.scheduleMs(delayMs, () -> {
+                refreshScheduled = false;
+                refreshState();
+            });
+        }
+    }
+}
