@@ -2,6 +2,7 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.metadata.CommitRule;
 import io.runflat.storage.StorageConfig;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,6 +78,7 @@ class BatchFragmentTest {
 
     @Test
     void transferDoesNotDelayTheRemovalOfAnUnresponsiveFollower() {
+        cluster.setCommitRule(CommitRule.ALL_MEMBERS);
         startLatencyBoundTransfer();
         cluster.network.setSlowdown(cluster.getBroker(3).endpoint, TimeUnit.SECONDS.toNanos(5), 0);
         cluster.scheduler.runForMs(400);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.LogPosition;
 import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.metadata.CommitRule;
 import io.runflat.replication.TestBroker.AppendResult;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,7 @@ class CommitRuleTest {
 
     @Test
     void waitsForEveryIsrMemberAndRecomputesAfterShrink() {
+        cluster.setCommitRule(CommitRule.ALL_MEMBERS);
         cluster.isolate(3);
         AppendResult result = leader.append(7);
         assertThat(cluster.waitForProposal().isr()).containsExactly(1, 2);

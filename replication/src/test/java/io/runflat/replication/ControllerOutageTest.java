@@ -7,7 +7,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The ISR reaches no controller: it gets no lease and no image, and its proposals time out. */
 class ControllerOutageTest {
@@ -38,7 +37,6 @@ class ControllerOutageTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no-controller-and-one-replica-down", withExceptions = AssertionError.class)
     void twoOfThreeIsrMembersCommitAWrite() {
         cluster.getBroker(3).crash();
 

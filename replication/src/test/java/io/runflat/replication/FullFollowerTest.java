@@ -8,7 +8,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads continue while the directory of one follower is full. */
 class FullFollowerTest {
@@ -45,7 +44,6 @@ class FullFollowerTest {
     }
 
     @Test
-    @ExpectedToFail("Without a controller, an ISR member with a full directory stops the writes")
     void writesContinueWithoutAController() {
         TestBroker.AppendResult result = first.append(2);
         cluster.scheduler.runForMs(5_000);

@@ -7,6 +7,7 @@ import io.runflat.control.protocol.AlterPartitionsRequest.Action;
 import io.runflat.control.protocol.AlterPartitionsRequest.Admission;
 import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.control.protocol.ControllerError;
+import io.runflat.metadata.CommitRule;
 import io.runflat.metadata.Impairment;
 import io.runflat.replication.TestBroker.AppendResult;
 import java.util.List;
@@ -157,6 +158,7 @@ class IsrProposalTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void readmissionBackoffEndsOnceTheIsrDependsOnAWorseMember(boolean isMemberSlow) {
+        cluster.setCommitRule(CommitRule.ALL_MEMBERS);
         cluster.isolate(3);
         leader.append(7);
         assertThat(cluster.waitForProposal().isr()).containsExactly(1, 2);
@@ -353,6 +355,7 @@ class IsrProposalTest {
 
     @Test
     void proposesRemovalAtFirstAppendIfConnectionIsAlreadyUnresponsive() {
+        cluster.setCommitRule(CommitRule.ALL_MEMBERS);
         cluster.commitValues(7);
         cluster.scheduler.runForMs(100);
         follower.process.pause();
@@ -367,6 +370,7 @@ class IsrProposalTest {
 
     @Test
     void doesNotWaitForSubscriptionOfFollowerWhoseConnectionIsUnresponsive() {
+        cluster.setCommitRule(CommitRule.ALL_MEMBERS);
         follower.process.pause();
         cluster.scheduler.runForMs(1_000);
 

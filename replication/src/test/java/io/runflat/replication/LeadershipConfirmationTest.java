@@ -2,6 +2,7 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.metadata.CommitRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -46,6 +47,7 @@ class LeadershipConfirmationTest {
 
     @Test
     void replacedLeaderDoesNotConfirmTheLogEndOfItsFollower() {
+        cluster.setCommitRule(CommitRule.ALL_MEMBERS);
         cluster.replicas = List.of(1, 2, 3, 4);
         cluster.commitIsr(1, 2, 3, 4);
         cluster.commitValues(1);
@@ -211,6 +213,7 @@ class LeadershipConfirmationTest {
 
     @Test
     void oneFollowerThatAppliedTheDeletionEndsTheConfirmation() {
+        cluster.setCommitRule(CommitRule.ALL_MEMBERS);
         cluster.topicDeleted = true;
         cluster.publishImage(3);
         assertThat(isConfirmed()).isFalse();

@@ -94,8 +94,8 @@ class RepairTest {
 
     @Test
     void waitsForAResponseThatArrivesSlowly() throws IOException {
-        cluster.network.setConnectionRate(second.endpoint, 500);
-        cluster.network.setConnectionRate(third.endpoint, 500);
+        cluster.network.setConnectionRate(second.endpoint, 250);
+        cluster.network.setConnectionRate(third.endpoint, 250);
         corruptSegment(first, 10_000);
         cluster.waitUntil(() -> findCorruptRange(first) != null);
         cluster.scheduler.runForMs(3_000);

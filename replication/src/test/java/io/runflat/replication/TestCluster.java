@@ -18,6 +18,7 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.CommitRule;
 import io.runflat.metadata.DeletedPrefixes;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
@@ -65,6 +66,10 @@ final class TestCluster implements ControllerChannel {
     List<Integer> supersededReplicas;
 
     DeletedPrefixes deletedPrefixes = DeletedPrefixes.EMPTY;
+
+    /** If null, quorum commit applies while the ISR has a member that a commit does not need. */
+    @Nullable
+    CommitRule commitRule;
 
     /** Further partitions have the same state as the first. */
     int partitionCount = 1;
@@ -135,6 +140,11 @@ final class TestCluster implements ControllerChannel {
         publishImage();
     }
 
+    void setCommitRule(CommitRule newRule) {
+        commitRule = newRule;
+        publishImage();
+    }
+
     /** Takes effect with the next image. */
     void storeDeletedPrefix(LogPosition prefix) {
         deletedPrefixes = deletedPrefixes.withPrefix(prefix);
@@ -181,6 +191,13 @@ final class TestCluster implements ControllerChannel {
                         == getBroker(leader).getLog().getEndOffset());
     }
 
+    private CommitRule getDefaultCommitRule() {
+        return clusterVersion >= ClusterVersion.QUORUM_COMMIT
+                        && isr.size() > Math.max(PartitionInfo.MIN_QUORUM_SIZE, minInsyncReplicas)
+                ? CommitRule.QUORUM
+                : CommitRule.ALL_MEMBERS;
+    }
+
     private ClusterImage createImage() {
         TreeMap<Integer, BrokerInfo> brokerInfos = new TreeMap<>();
         brokers.forEach(broker -> brokerInfos.put(broker.id, broker.createInfo()));
@@ -208,7 +225,7 @@ final class TestCluster implements ControllerChannel {
                         ? supersededReplicas
                         : replicas.stream().filter(id -> !isr.contains(id)).toList(),
                 deletedPrefixes,
-                /* commitRule= */ null);
+                commitRule != null ? commitRule : getDefaultCommitRule());
         TopicInfo topic = new TopicInfo(
                 topicId, topicName, topicConfig, Collections.nCopies(partitionCount, partition), topicCreation);
         return new ClusterImage(

@@ -109,8 +109,10 @@ public final class IsrProposals {
         List<Integer> slots = proposal.isr().stream().map(partition::getSlot).toList();
         boolean removesMember =
                 !partition.isr().stream().map(partition::getSlot).allMatch(slots::contains);
+        // A member behind the high watermark may have to leave the ISR to skip.
+        int minIsrSize = partition.commitRule().allowsLaggingMembers() ? 1 : partition.minInsyncReplicas();
         if (!proposal.isr().contains(partition.leader())
-                || (removesMember && proposal.isr().size() < partition.minInsyncReplicas())) {
+                || (removesMember && proposal.isr().size() < minIsrSize)) {
             return INVALID_REQUEST;
         }
         for (Admission admission : proposal.admissions()) {

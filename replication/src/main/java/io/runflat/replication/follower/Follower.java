@@ -105,11 +105,13 @@ public final class Follower implements LogComparison.Listener {
     }
 
     /**
-     * Without the leader's confirmation, a lease proves that this replica was still in the ISR, and so has every
-     * committed record.
+     * Without the leader's confirmation, a lease proves that this replica was still in the ISR. Unless members may lag,
+     * it then has every committed record.
      */
     public boolean isCurrentAt(long timeNanos) {
-        return (shard.hasLeaseFromAfter(timeNanos) && log.getCommittedOffset() == log.getEndOffset())
+        return (!replica.getInfo().commitRule().allowsLaggingMembers()
+                        && shard.hasLeaseFromAfter(timeNanos)
+                        && log.getCommittedOffset() == log.getEndOffset())
                 || (stream != null && stream.confirmLogEndAfter(timeNanos));
     }
 

@@ -32,7 +32,12 @@ final class FollowerFlowControl {
     }
 
     void updateMembership() {
+        boolean wasInIsr = inIsr;
         inIsr = replica.getInfo().isr().contains(replica.getShard().getBrokerId());
+        if (wasInIsr && !inIsr) {
+            // Outside the ISR, the follower may skip that batch.
+            rejectedBatchBytes = 0;
+        }
     }
 
     boolean isInIsr() {

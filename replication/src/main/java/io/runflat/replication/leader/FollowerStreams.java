@@ -10,6 +10,7 @@ import io.runflat.storage.PartitionLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One leader's streams to its followers: accepts subscriptions and measures lag. */
@@ -117,7 +118,7 @@ final class FollowerStreams {
                 stream.scheduleSend(0);
                 busy = true;
             }
-            if (follower.isRequired()) {
+            if (follower.isMember()) {
                 updateLag(follower, nowMs);
                 busy |= follower.receivedOffset < log.getEndOffset() || follower.streamLost;
             } else {
@@ -127,32 +128,28 @@ final class FollowerStreams {
         return busy;
     }
 
-    /** Returns whether the ISR has k members and all its followers are subscribed on responsive connections. */
+    /**
+     * Returns whether enough members are subscribed on responsive connections; see {@link ReplicaSet#isConfirmedBy}.
+     */
     boolean isFollowedByIsr() {
-        for (ReplicaProgress follower : replicaSet.getReplicas()) {
-            OutboundStream stream = findStream(follower);
-            if (follower.inIsr
-                    && follower.brokerId != replica.getShard().getBrokerId()
-                    && (stream == null || !stream.getSender().hasRecentResponse())) {
-                return false;
-            }
-        }
-        return replica.getInfo().isr().size() >= replica.getInfo().minInsyncReplicas();
+        return isConfirmedBy(ReplicationSender::hasRecentResponse);
     }
 
     /**
-     * Returns whether every possible successor was still subscribed after {@code timeNanos}, and sends a message to
-     * each that has not confirmed it.
+     * Returns whether enough members were still subscribed after {@code timeNanos} to rule out a successor, and sends a
+     * message to each that has not confirmed it.
      */
     boolean requireFollowersAfter(long timeNanos) {
-        boolean followed = true;
-        for (ReplicaProgress follower : replicaSet.getReplicas()) {
-            if (follower.isRequired() && follower.brokerId != replica.getShard().getBrokerId()) {
-                OutboundStream stream = findStream(follower);
-                followed &= stream != null && stream.getSender().requireResponseAfter(timeNanos);
-            }
-        }
-        return followed && replica.getInfo().isr().size() >= replica.getInfo().minInsyncReplicas();
+        return isConfirmedBy(sender -> sender.requireResponseAfter(timeNanos));
+    }
+
+    private boolean isConfirmedBy(Predicate<ReplicationSender> hasResponded) {
+        return replicaSet.isConfirmedBy(member -> {
+            OutboundStream stream = findStream(member);
+            return stream != null
+                    ? hasResponded.test(stream.getSender())
+                    : member.brokerId == replica.getShard().getBrokerId();
+        });
     }
 
     /** Returns whether a request remains open. */

@@ -5,6 +5,7 @@ import io.runflat.common.DirectoryHealth;
 import io.runflat.control.protocol.AlterPartitionsRequest.Action;
 import io.runflat.control.protocol.AlterPartitionsRequest.Admission;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.CommitRule;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.Subscription;
@@ -48,25 +49,46 @@ final class IsrPolicy {
         return availableCount >= info.minInsyncReplicas();
     }
 
-    /** Removes the lagging members, unless fewer than {@code min.insync.replicas} would remain. */
+    /**
+     * Removes the lagging members if {@code min.insync.replicas} remain. Otherwise it removes only those that need a
+     * skip, since they can neither commit nor skip as members.
+     */
     void proposeRemovals() {
         if (proposer.hasOpenProposal() || !hasMemberToRemove()) {
             return;
         }
-        List<ReplicaProgress> removed =
-                replicaSet.getReplicas().stream().filter(this::shouldRemove).toList();
-        List<Integer> isr = new ArrayList<>(replica.getInfo().isr());
-        isr.removeAll(removed.stream().map(member -> member.brokerId).toList());
-        if (isr.size() >= replica.getInfo().minInsyncReplicas()) {
+        PartitionInfo info = replica.getInfo();
+        List<ReplicaProgress> lagging =
+                replicaSet.getReplicas().stream().filter(this::isLagging).toList();
+        boolean hasSpareMembers = info.isr().size() - lagging.size() >= info.minInsyncReplicas();
+        List<ReplicaProgress> removed = lagging.stream()
+                .filter(member -> shouldRemove(member) && (hasSpareMembers || requiresSkip(member)))
+                .toList();
+        if (!removed.isEmpty()) {
             CodeProbes.recordHit("replication.isr_shrink_proposed");
-            removed.forEach(member -> member.lag.recordRemoval(shard.getTimeMs()));
+            List<Integer> isr = new ArrayList<>(info.isr());
+            isr.removeAll(removed.stream().map(member -> member.brokerId).toList());
+            removed.forEach(this::recordRemoval);
             proposeIsr(isr, List.of());
         }
     }
 
+    private boolean requiresSkip(ReplicaProgress member) {
+        return replica.getInfo().commitRule().allowsLaggingMembers()
+                && member.connectionKind != null
+                && TailJoinPolicy.requiresSkip(replica, member, member.getKnownEndOffset());
+    }
+
+    /** With quorum commit, a member that lags again delays nothing, so its readmission needs no backoff. */
+    private void recordRemoval(ReplicaProgress member) {
+        if (!replica.getInfo().commitsOnQuorum()) {
+            member.lag.recordRemoval(shard.getTimeMs());
+        }
+    }
+
     /**
-     * From this call on, the high watermark also waits for the followers that it proposes. Each one replaces the ISR
-     * member of its slot, if there is one.
+     * Without quorum commit, the high watermark also waits for the proposed followers from this call on. Each one
+     * replaces the ISR member of its slot, if there is one.
      */
     void proposeAdmissions() {
         if (proposer.hasOpenProposal()) {
@@ -129,7 +151,7 @@ final class IsrPolicy {
                 CodeProbes.recordHit("replication.swap_proposed");
                 isr.remove(Integer.valueOf(occupant.brokerId));
                 if (shouldRemove(occupant)) {
-                    occupant.lag.recordRemoval(shard.getTimeMs());
+                    recordRemoval(occupant);
                 }
             }
             Subscription subscription = Objects.requireNonNull(follower.subscription);
@@ -178,12 +200,14 @@ final class IsrPolicy {
 
     /**
      * Records the end of a backfill, and completes a reassignment, a release or a raise of {@code min.insync.replicas}.
-     * Confirms that the copies of former ISR members are not needed, so that no recovery election waits for them.
-     * Returns whether one of them may become possible without a further report or metadata change.
+     * Confirms that the copies of former ISR members are not needed, so that no recovery election waits for them. After
+     * quorum commit, it first confirms that every member has the high watermark, so that any of them can lead. Returns
+     * whether one of them may become possible without a further report or metadata change.
      */
     boolean proposeCompletions(boolean isHandoverStarted) {
         PartitionInfo info = replica.getInfo();
         long highWatermark = replica.getLog().getCommittedOffset();
+        boolean isLeavingQuorum = info.commitRule() == CommitRule.LEAVING_QUORUM;
         boolean completenessChanged = hasCompletenessChanged(info);
         boolean targetsComplete = info.areTargetsReady();
         boolean releasePending = !info.getReleasableReplicas().isEmpty();
@@ -194,6 +218,11 @@ final class IsrPolicy {
             if (completenessChanged) {
                 CodeProbes.recordHit("replication.completeness_proposed");
                 proposeIsr(info.isr(), List.of());
+            } else if (isLeavingQuorum) {
+                if (replicaSet.isReceivedByAllMembers(highWatermark)
+                        && replicaSet.hasRequiredPositions(highWatermark)) {
+                    proposer.proposeChange(Action.CONFIRM_COMMIT_RULE, info.isr(), List.of());
+                }
             } else if (targetsComplete
                     && replicaSet.canDropOldReplicas(highWatermark)
                     && !info.isReassignmentAwaitingRepair(replica.getId(), shard::findBroker)) {
@@ -210,7 +239,7 @@ final class IsrPolicy {
                 proposer.proposeChange(Action.CONFIRM_MIN_INSYNC_REPLICAS, info.isr(), List.of());
             }
         }
-        return completenessChanged || targetsComplete || releasePending || confirmationPending;
+        return completenessChanged || isLeavingQuorum || targetsComplete || releasePending || confirmationPending;
     }
 
     private static boolean canSupersedeReplicas(PartitionInfo info) {
@@ -264,7 +293,15 @@ final class IsrPolicy {
         return false;
     }
 
+    /** A member that delays no commit stays until it is unavailable. */
     private boolean shouldRemove(ReplicaProgress member) {
+        return isLagging(member)
+                && (!replica.getInfo().commitsOnQuorum()
+                        || member.streamLost
+                        || member.lag.getStatus() == LagDetector.Status.UNAVAILABLE);
+    }
+
+    private boolean isLagging(ReplicaProgress member) {
         return member.inIsr
                 && !isSelf(member)
                 && (member.streamLost || member.lag.getStatus() != LagDetector.Status.IN_SYNC);

@@ -15,6 +15,9 @@ final class LagDetector {
     /** How much longer than the timeout a follower that cannot be removed may lag before writes are rejected. */
     static final long UNAVAILABLE_DELAY_MS = 750;
 
+    /** A follower with more lag is sent no consumers, since it would delay them or lack their positions. */
+    private static final long MAX_READER_LAG_MS = 50;
+
     private static final long MIN_READMISSION_DELAY_MS = 500;
     private static final int MAX_BACKOFF_FACTOR = 32;
     private static final long FLAPPING_WINDOW_MS = 60_000;
@@ -31,6 +34,7 @@ final class LagDetector {
     private long probeOffset;
 
     private long probeTimeMs;
+    private long lagMs;
     private long readmissionTimeMs;
     private int catchUpCountSinceRemoval;
     private boolean awaitingReadmission;
@@ -43,6 +47,10 @@ final class LagDetector {
         return status;
     }
 
+    boolean isNearLogEnd() {
+        return lagMs <= MAX_READER_LAG_MS;
+    }
+
     /**
      * {@code idleTimeMs} is how long the follower's connection has left any message pending. Without it, each partition
      * would start its own timeout at its next append, and a producer's connection would wait for them in series.
@@ -52,7 +60,7 @@ final class LagDetector {
             probeOffset = endOffset;
             probeTimeMs = nowMs;
         }
-        long lagMs = Math.max(nowMs - probeTimeMs, receivedOffset < endOffset ? idleTimeMs : 0);
+        lagMs = Math.max(nowMs - probeTimeMs, receivedOffset < endOffset ? idleTimeMs : 0);
         if (lagMs > timeoutMs + UNAVAILABLE_DELAY_MS) {
             status = Status.UNAVAILABLE;
         } else {
@@ -60,9 +68,10 @@ final class LagDetector {
         }
     }
 
-    /** Starts measuring anew, when the follower becomes required. */
+    /** Starts measuring anew, when the follower is proposed for the ISR. */
     void resetProbe(long nowMs) {
         status = Status.IN_SYNC;
+        lagMs = 0;
         awaitingReadmission = false;
         probeOffset = 0;
         probeTimeMs = nowMs;

@@ -54,6 +54,10 @@ public final class Leader implements OutboundStream.Listener {
 
     private boolean epochMarkerCommitted;
     private boolean enoughReplicas;
+
+    /** Whether a proposal that can still commit elects the handover target. */
+    private boolean handoverProposed;
+
     private boolean resigned;
 
     /** Appends the epoch marker. */
@@ -117,6 +121,7 @@ public final class Leader implements OutboundStream.Listener {
         boolean canServe = epochMarkerCommitted
                 && shard.hasLease()
                 && follower.inIsr
+                && follower.lag.isNearLogEnd()
                 && follower.connectionKind == ConnectionKind.LIVE
                 && replica.getInfo().isComplete(brokerId)
                 && broker.isAdmissible(replica.getInfo().getDirectoryId(brokerId))
@@ -269,7 +274,7 @@ public final class Leader implements OutboundStream.Listener {
         member.durableStartOffset = Math.max(member.durableStartOffset, startOffset);
         adoptFollowerLogStart();
         logStart.commitChanges();
-        if (!member.isRequired()) {
+        if (!member.isMember()) {
             onFollowerReport(member);
         }
     }
@@ -290,8 +295,11 @@ public final class Leader implements OutboundStream.Listener {
 
     @Override
     public void onFollowerReport(ReplicaProgress follower) {
-        if (follower.isRequired()) {
+        if (follower.isMember()) {
             advanceHighWatermark();
+            if (follower.handoverPending) {
+                proposeHandover();
+            }
         } else if (isrPolicy.hasCaughtUp(follower)) {
             isrPolicy.proposeAdmissions();
             tickTask.activate();
@@ -332,6 +340,7 @@ public final class Leader implements OutboundStream.Listener {
     public void onPartitionEpochChanged() {
         PartitionInfo info = replica.getInfo();
         proposer.settleProposal();
+        handoverProposed = false;
         replicaSet.applyInfo(info, shard.getTimeMs()).forEach(streams::closeStream);
         handover.updateState(!pendingAppends.isEmpty());
         onBrokersChanged();
@@ -385,9 +394,27 @@ public final class Leader implements OutboundStream.Listener {
         }
     }
 
+    /**
+     * The controller elects the target without comparing logs. So commits wait for it from before the proposal, which
+     * lets it reach the high watermark, until the partition epoch changes.
+     */
     private void proposeHandover() {
-        if (handover.shouldComplete(log.getCommittedOffset() >= drainOffset) && !proposer.hasOpenProposal()) {
-            proposer.proposeChange(Action.COMPLETE_HANDOVER, replica.getInfo().isr(), List.of());
+        PartitionInfo info = replica.getInfo();
+        ReplicaProgress target = replicaSet.findReplica(info.handoverTarget());
+        if (target == null || handoverProposed) {
+            return;
+        }
+        boolean wasPending = target.handoverPending;
+        boolean hasHighWatermark =
+                !info.commitRule().allowsLaggingMembers() || target.receivedOffset >= log.getCommittedOffset();
+        target.handoverPending = handover.shouldComplete(log.getCommittedOffset() >= drainOffset)
+                && !proposer.hasOpenProposal()
+                && (hasHighWatermark || target.lag.getStatus() == LagDetector.Status.IN_SYNC);
+        if (target.handoverPending && hasHighWatermark) {
+            handoverProposed = true;
+            proposer.proposeChange(Action.COMPLETE_HANDOVER, info.isr(), List.of());
+        } else if (wasPending && !target.handoverPending) {
+            advanceHighWatermark();
         }
     }
 

@@ -151,9 +151,12 @@ final class LogStartTracker {
                 : UNKNOWN_TIME;
     }
 
-    /** The log start precedes all later batches on every stream, so the commit of one of them needs no stalled disk. */
+    /**
+     * The log start precedes all later batches on every stream, so the commit of one of them needs no stalled disk. A
+     * quorum does not suffice, because the controller renews the read lease of a member that lags.
+     */
     private boolean isReplicated(Change change) {
-        return log.getCommittedOffset() > change.endOffset
+        return (log.getCommittedOffset() > change.endOffset && replicaSet.isReceivedByAllMembers(change.endOffset + 1))
                 || replicaSet.isStartOffsetDurable(change.startOffset, change.endOffset);
     }
 

@@ -382,7 +382,7 @@ final class OutboundStream implements ReplicationSender.Stream {
         boolean atLogEnd = sentOffset == log.getEndOffset();
         if (sender.getKind() != ConnectionKind.LIVE && atLogEnd) {
             close(ConnectionKind.LIVE);
-        } else if (sender.getKind() == ConnectionKind.LIVE && !follower.isRequired() && hasBacklog(status)) {
+        } else if (sender.getKind() == ConnectionKind.LIVE && !follower.isMember() && hasBacklog(status)) {
             CodeProbes.recordHit("replication.moved_to_catch_up");
             close(ConnectionKind.CATCH_UP);
         } else if (status == ReadStatus.FAILED) {

@@ -19,6 +19,8 @@ final class ReplicaProgress {
     boolean inIsr;
     /** Whether a proposal that can still commit admits the replica. */
     boolean admissionPending;
+    /** Whether the leader has proposed a handover to the replica, or waits for it to reach the high watermark first. */
+    boolean handoverPending;
     /** Whether the replica remains after the current reassignment. */
     boolean reassignmentTarget;
 
@@ -59,13 +61,20 @@ final class ReplicaProgress {
         this.lag = new LagDetector(nowMs);
     }
 
-    /** Returns whether the high watermark waits for this replica to receive the data. */
-    boolean isRequired() {
+    /** Returns whether the controller may count this replica as an ISR member. */
+    boolean isMember() {
         return inIsr || admissionPending;
     }
 
     boolean hasDurableCopy(long offset, boolean targetsOnly) {
         return inIsr && durableOffset >= offset && (reassignmentTarget || !targetsOnly);
+    }
+
+    /** Returns the log end offset that the follower last named, which may precede the epoch marker. */
+    long getKnownEndOffset() {
+        return subscription == null
+                ? receivedOffset
+                : Math.max(receivedOffset, subscription.end().offset());
     }
 
     /** Compares {@link #durableOffset}, then {@link #durableStartOffset}. */

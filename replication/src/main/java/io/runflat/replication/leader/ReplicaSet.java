@@ -5,22 +5,25 @@ import static io.runflat.replication.protocol.FollowerMessages.BEFORE_MARKER;
 import io.runflat.metadata.PartitionInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The progress of all replicas of a partition, and the commit rule over it:
  *
- * <pre>high watermark = min(lowest received offset in the ISR, k-th highest durable offset in the ISR)</pre>
+ * <pre>high watermark = min(k-th highest durable offset in the ISR, lowest received offset of a required replica)</pre>
  *
- * The first term lets any ISR member lead at once. The second puts committed data on k disks without waiting for the
- * slowest disk. An offset counts only once it includes the leader's epoch marker.
+ * The first term puts committed data on k disks without waiting for the slowest. A replica is <em>required</em> if the
+ * controller may elect it without comparing logs: with quorum commit only the target of a handover, and otherwise every
+ * member. An offset counts only once it includes the leader's epoch marker.
  *
  * <p>An incomplete replica counts for commits, since it has skipped only committed offsets. It does not count where a
  * copy of all committed data is needed.
  */
 final class ReplicaSet {
     private List<ReplicaProgress> replicas = List.of();
-    private int minInsyncReplicas;
+    private boolean commitsOnQuorum;
+    private int requiredCopyCount;
     /**
      * The durable copies required among the reassignment's targets, or 0 until enough of them are in the ISR to
      * complete it.
@@ -51,32 +54,63 @@ final class ReplicaSet {
                     existing != null ? existing : new ReplicaProgress(brokerId, info.isComplete(brokerId), nowMs);
             replica.inIsr = info.isr().contains(brokerId);
             replica.admissionPending = false;
+            replica.handoverPending = false;
             replica.reassignmentTarget = info.targetReplicas().contains(brokerId);
             removed.remove(replica);
             updated.add(replica);
         }
         replicas = updated;
-        minInsyncReplicas = info.minInsyncReplicas();
+        commitsOnQuorum = info.commitsOnQuorum();
+        requiredCopyCount = info.getRequiredCopyCount();
         targetCopyCount = info.isr().containsAll(info.targetReplicas()) || info.canCompleteWithAbsentTargets()
-                ? Math.min(minInsyncReplicas, info.targetReplicas().size())
+                ? Math.min(requiredCopyCount, info.targetReplicas().size())
                 : 0;
         return removed;
     }
 
     /** Returns the committed offset, or {@code BEFORE_MARKER} if not even the epoch marker is committed. */
     long computeHighWatermark() {
-        long highWatermark = findDurableOffset(minInsyncReplicas, false);
+        long highWatermark = findDurableOffset(requiredCopyCount, false);
         if (targetCopyCount > 0) {
             // The old replicas may be dropped at any time from now on, so their copies alone do not suffice.
             highWatermark = Math.min(highWatermark, findDurableOffset(targetCopyCount, true));
         }
         for (int i = 0; i < replicas.size(); i++) {
             ReplicaProgress replica = replicas.get(i);
-            if (replica.isRequired()) {
+            if (isRequired(replica)) {
                 highWatermark = Math.min(highWatermark, replica.receivedOffset);
             }
         }
         return highWatermark;
+    }
+
+    /**
+     * Returns whether the replicas that satisfy {@code hasResponded} could commit, so that no election can have ended
+     * without one of them. Tests every member, since the test may also request the response.
+     */
+    boolean isConfirmedBy(Predicate<ReplicaProgress> hasResponded) {
+        int memberCount = 0;
+        int targetCount = 0;
+        boolean hasRequiredReplicas = true;
+        for (int i = 0; i < replicas.size(); i++) {
+            ReplicaProgress replica = replicas.get(i);
+            if (!replica.isMember() || !hasResponded.test(replica)) {
+                hasRequiredReplicas &= !isRequired(replica);
+            } else if (replica.inIsr) {
+                memberCount++;
+                targetCount += replica.reassignmentTarget ? 1 : 0;
+            }
+        }
+        return hasRequiredReplicas && memberCount >= requiredCopyCount && targetCount >= targetCopyCount;
+    }
+
+    private boolean isRequired(ReplicaProgress replica) {
+        return commitsOnQuorum ? replica.handoverPending : replica.isMember();
+    }
+
+    /** Returns whether every member has received the epoch marker and the log up to {@code offset}. */
+    boolean isReceivedByAllMembers(long offset) {
+        return replicas.stream().allMatch(replica -> !replica.isMember() || replica.receivedOffset >= offset);
     }
 
     /** Returns whether the reassignment's targets alone hold enough durable copies of all committed data. */
@@ -86,12 +120,12 @@ final class ReplicaSet {
 
     /** Returns whether k ISR members hold all committed data durably. */
     boolean hasRequiredCopies(long highWatermark) {
-        return countFullCopies(highWatermark, false) >= minInsyncReplicas;
+        return countFullCopies(highWatermark, false) >= requiredCopyCount;
     }
 
     /** Returns whether k ISR members are durable up to {@code highWatermark}, even if they have absent ranges. */
     boolean hasRequiredPositions(long highWatermark) {
-        return countDurableCopies(highWatermark, false) >= minInsyncReplicas;
+        return countDurableCopies(highWatermark, false) >= requiredCopyCount;
     }
 
     private long countFullCopies(long highWatermark, boolean targetsOnly) {
@@ -108,12 +142,12 @@ final class ReplicaSet {
     boolean isStartOffsetDurable(long offset, long endOffset) {
         int copyCount = 0;
         for (ReplicaProgress replica : replicas) {
-            if (replica.isRequired() && (replica.durableStartOffset < offset || replica.durableOffset < endOffset)) {
+            if (replica.isMember() && (replica.durableStartOffset < offset || replica.durableOffset < endOffset)) {
                 return false;
             }
             copyCount += replica.inIsr ? 1 : 0;
         }
-        return copyCount >= minInsyncReplicas;
+        return copyCount >= requiredCopyCount;
     }
 
     /** Returns the highest offset that is durable on {@code copyCount} ISR members. Quadratic, but allocation-free. */

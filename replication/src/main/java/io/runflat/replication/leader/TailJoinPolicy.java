@@ -26,11 +26,18 @@ final class TailJoinPolicy {
         PartitionLog log = replica.getLog();
         return hasTimedOut(replica.getShard(), follower)
                 || !replica.getInfo().shouldBackfill(follower.brokerId)
-                || hasFullDirectory(replica.getShard(), follower)
-                || hasAbsentRangeAbove(log, nextOffset)
-                || nextOffset < log.getRanges().getCompactedEndOffset()
+                || requiresSkip(replica, follower, nextOffset)
                 || log.getRanges().estimateBytes(nextOffset, log.getCommittedOffset())
                         > replica.getShard().getMaxCatchUpBytes();
+    }
+
+    /** Returns whether only a skip can take {@code follower} from {@code nextOffset} to the high watermark. */
+    static boolean requiresSkip(ReplicaState replica, ReplicaProgress follower, long nextOffset) {
+        PartitionLog log = replica.getLog();
+        return hasSkippableRange(replica, nextOffset)
+                && (hasFullDirectory(replica.getShard(), follower)
+                        || hasAbsentRangeAbove(log, nextOffset)
+                        || nextOffset < log.getRanges().getCompactedEndOffset());
     }
 
     /** The part of {@link #shouldSkip} that takes constant time. */
@@ -38,10 +45,14 @@ final class TailJoinPolicy {
         return hasTimedOut(replica.getShard(), follower) && canSkip(replica, follower, nextOffset);
     }
 
-    /** Followers of the offsets topic build the groups' state from every record. */
+    /** An ISR member would count as a complete copy of the offsets that it skips. */
     private static boolean canSkip(ReplicaState replica, ReplicaProgress follower, long nextOffset) {
+        return !follower.isMember() && hasSkippableRange(replica, nextOffset);
+    }
+
+    /** Followers of the offsets topic build the groups' state from every record. */
+    private static boolean hasSkippableRange(ReplicaState replica, long nextOffset) {
         return nextOffset < replica.getLog().getCommittedOffset()
-                && !follower.isRequired()
                 && !replica.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME);
     }
 

@@ -209,7 +209,7 @@ public final class ReplicaState {
     /** Returns how many committed offsets this replica is known to lack, after its log end or in absent ranges. */
     public long countMissingOffsets() {
         long offsetCount =
-                info.isr().contains(shard.getBrokerId()) ? 0 : Math.max(0, leaderHighWatermark - log.getEndOffset());
+                info.leader() == shard.getBrokerId() ? 0 : Math.max(0, leaderHighWatermark - log.getEndOffset());
         for (AbsentRange absent : log.getRanges().listAbsentRanges()) {
             offsetCount += absent.range().endOffset() - absent.range().startOffset();
         }
