@@ -81,6 +81,18 @@ class ClusterVersionTest {
     }
 
     @Test
+    void rejectsCommitRuleBeforeTheUpgrade() {
+        var topic = new CreateTopicsRequest.Topic("topic", 1, 3, List.of(), Map.of("commit.rule", "quorum"));
+        Outcome outcome = cluster.send(new CreateTopicsRequest(List.of(topic), TopicDefaults.STANDARD, false))
+                .results()
+                .getFirst()
+                .outcome();
+
+        assertThat(outcome.error()).isEqualTo(ControllerError.INVALID_CONFIG);
+        assertThat(outcome.message()).contains("commit.rule needs cluster version 4");
+    }
+
+    @Test
     void offsetsTopicCannotBeCompacted() {
         assertThat(createCompactedTopic("table").error()).isEqualTo(ControllerError.NONE);
         assertThat(createCompactedTopic(TopicInfo.OFFSETS_TOPIC_NAME).error())

@@ -646,7 +646,8 @@ class LogSearchTest {
                 null,
                 null,
                 null,
-                List.of(markers));
+                List.of(markers),
+                /* wasInIsr= */ null);
         return cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(reply)));
     }
 

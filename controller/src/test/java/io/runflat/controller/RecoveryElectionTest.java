@@ -478,7 +478,8 @@ class RecoveryElectionTest {
                 missingRanges,
                 discardedFrame,
                 waitedMs,
-                null);
+                null,
+                /* wasInIsr= */ null);
         cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(reply)));
     }
 

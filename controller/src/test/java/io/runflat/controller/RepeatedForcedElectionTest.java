@@ -68,7 +68,8 @@ class RepeatedForcedElectionTest {
                 null,
                 null,
                 null,
-                List.of(markers));
+                List.of(markers),
+                /* wasInIsr= */ null);
         cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(reply)));
     }
 

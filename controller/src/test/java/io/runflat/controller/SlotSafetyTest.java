@@ -205,7 +205,8 @@ class SlotSafetyTest extends SubstituteFixture {
                 null,
                 null,
                 null,
-                null);
+                null,
+                /* wasInIsr= */ null);
         cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(reply)));
     }
 }

@@ -230,6 +230,12 @@ final class TestCluster {
                 0);
     }
 
+    PartitionId createPartition(String name, Map<String, String> settings, Integer... replicas) {
+        var topic = new CreateTopicsRequest.Topic(name, -1, -1, List.of(List.of(replicas)), settings);
+        var request = new CreateTopicsRequest(List.of(topic), TopicDefaults.STANDARD, false);
+        return new PartitionId(send(request).results().getFirst().topic().topicId(), 0);
+    }
+
     /** Creates the request that the current leader would send now. */
     AlterPartitionsRequest createProposal(PartitionId partitionId, Action action, Integer... isr) {
         return createProposal(partitionId, action, List.of(isr), null);

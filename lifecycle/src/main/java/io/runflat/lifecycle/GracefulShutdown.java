@@ -76,7 +76,12 @@ final class GracefulShutdown {
                 .flatMap(topic -> topic.partitions().stream())
                 .anyMatch(partition -> partition.leader() == brokerId
                         ? partition.handoverTarget() != PartitionInfo.NO_BROKER
-                        : !swapTimedOut && isAwaitingSwap(image, partition));
+                        : !swapTimedOut && (isAwaitingSwap(image, partition) || isVoting(partition)));
+    }
+
+    /** The election may need this broker's reply, or its log. */
+    private boolean isVoting(PartitionInfo partition) {
+        return partition.isInQuorumElection() && partition.isr().contains(brokerId);
     }
 
     private boolean isAwaitingSwap(ClusterImage image, PartitionInfo partition) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +22,12 @@ import org.jspecify.annotations.Nullable;
  * @param directories parallel to {@code replicas}: where each replica was created with the partition or last admitted
  *     to the ISR, otherwise {@link DirectoryId#NONE}; {@link DirectoryId#REVOKED} after a lossy forced election
  * @param targetReplicas the replicas after the current reassignment, or empty
- * @param leaderEpoch increases when the leader changes and when a recovery election starts
+ * @param leaderEpoch increases when the leader changes and when {@code recovering} becomes true
  * @param partitionEpoch increases with every change, except one of {@code deletedPrefixes} alone
  * @param minInsyncReplicas the number of durable copies that a commit needs
  * @param recoveryMinInsyncReplicas the lowest {@code minInsyncReplicas} that a committed record may have relied on
  * @param handoverTarget the ISR member for which the leader is asked to drain, or {@link #NO_BROKER}
- * @param recovering whether replicas must report their positions for a recovery election
+ * @param recovering whether replicas must report their positions for an election
  * @param forcedElectionEpoch the last leader epoch that began with a forced, possibly lossy election, or -1; the next
  *     one during a {@linkplain #isSearchingLogs log search}
  * @param addingReplicas the replicas that the partition did not have before the current reassignment
@@ -180,6 +181,21 @@ public record PartitionInfo(
                                 && !getDirectoryId(id).equals(DirectoryId.NONE)
                                 && !supersededReplicas().contains(id))
                         .toList();
+    }
+
+    /** Returns the replicas on whose copies the committed records rely. */
+    public List<Integer> getVoters() {
+        return Stream.concat(isr.stream(), getSupersedableReplicas().stream()).toList();
+    }
+
+    /** Returns the lowest number of slots with which {@link CommitRule#QUORUM} may have committed a record. */
+    public int getElectionQuorumSize() {
+        return Math.max(MIN_QUORUM_SIZE, recoveryMinInsyncReplicas);
+    }
+
+    /** Returns whether the replies of running ISR members may end the current election. */
+    public boolean isInQuorumElection() {
+        return recovering && commitRule().allowsLaggingMembers() && !isr.isEmpty();
     }
 
     /** Returns the replicas without the substitutes. */

@@ -43,6 +43,8 @@ public record ReportPositionsRequest(
      * @param waitedMs for how long this incarnation has answered the election
      * @param markers those of the log's last epochs that start below its end offset; null unless the log precedes a log
      *     search or a forced election
+     * @param wasInIsr whether this process has had the replica open while it was an ISR member; null from a broker
+     *     before version 4
      */
     public record Reply(
             PartitionId partitionId,
@@ -54,14 +56,15 @@ public record ReportPositionsRequest(
             @Nullable List<OffsetRange> missingRanges,
             @Nullable Boolean discardedFrame,
             @Nullable Long waitedMs,
-            @Nullable List<EpochMarker> markers) {
+            @Nullable List<EpochMarker> markers,
+            @Nullable Boolean wasInIsr) {
         public Reply(
                 PartitionId partitionId,
                 int leaderEpoch,
                 DirectoryId directoryId,
                 LogPosition position,
                 @Nullable Long logStartOffset) {
-            this(partitionId, leaderEpoch, directoryId, position, logStartOffset, null, null, null, null, null);
+            this(partitionId, leaderEpoch, directoryId, position, logStartOffset, null, null, null, null, null, null);
         }
     }
 

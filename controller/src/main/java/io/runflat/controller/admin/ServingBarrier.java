@@ -3,6 +3,7 @@ package io.runflat.controller.admin;
 import io.runflat.controller.broker.BrokerControl;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.ServingSets;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +11,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when no broker can serve a set of partitions with metadata older than {@code version}.
  *
- * <p>A leader needs no controller while its whole ISR follows it. So a decision is in effect only once one member of
- * each ISR has applied it, has restarted or was unregistered, and the leader's confirmation by that member has expired,
- * as has each lease that a controller granted before the decision.
+ * <p>A leader needs no controller while one of its {@link ServingSets} follows it, each of which counts as an ISR here.
+ * So a decision is in effect only once one member of each ISR has applied it, has restarted or was unregistered, and
+ * the leader's confirmation by that member has expired, as has each lease that a controller granted before the
+ * decision.
  */
 final class ServingBarrier {
     /** Exceeds the time for which a follower's response confirms a leadership. */
@@ -34,7 +36,7 @@ final class ServingBarrier {
 
     static List<List<Integer>> listDistinctIsrs(Stream<PartitionInfo> partitions) {
         return partitions
-                .map(PartitionInfo::isr)
+                .flatMap(ServingSets::listSets)
                 .filter(isr -> !isr.isEmpty())
                 .map(isr -> isr.stream().sorted().toList())
                 .distinct()

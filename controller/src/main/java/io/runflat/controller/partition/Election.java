@@ -37,7 +37,8 @@ final class Election {
             boolean complete,
             @Nullable List<OffsetRange> missingRanges,
             long waitedMs,
-            List<EpochMarker> markers) {
+            List<EpochMarker> markers,
+            boolean wasInIsr) {
         DirectoryId getDirectoryId() {
             return new DirectoryId(directoryId);
         }
@@ -55,6 +56,9 @@ final class Election {
 
     /** The time since the election first had enough intact replies, or -1. */
     long waitedMs = -1;
+
+    /** The time since a {@link QuorumElection} first had a possible winner, or -1. */
+    long decidableMs = -1;
 
     long searchedMs;
 
@@ -90,10 +94,16 @@ final class Election {
                         !Boolean.TRUE.equals(reply.incomplete()),
                         reply.missingRanges(),
                         Objects.requireNonNullElse(reply.waitedMs(), 0L),
-                        Objects.requireNonNullElse(reply.markers(), List.of())));
+                        Objects.requireNonNullElse(reply.markers(), List.of()),
+                        Boolean.TRUE.equals(reply.wasInIsr())));
         if (Boolean.TRUE.equals(reply.discardedFrame())) {
             brokersWithDiscardedFrame.add(brokerId);
         }
+    }
+
+    /** Requires a reply of {@code brokerId}. See {@link Reply#wasInIsr}. */
+    boolean wasInIsr(int brokerId) {
+        return Objects.requireNonNull(reports.get(brokerId)).wasInIsr();
     }
 
     boolean hasDiscardedFrame(int brokerId) {
@@ -127,8 +137,15 @@ final class Election {
                 : partition.replicas();
     }
 
-    /** A reply counts only while its incarnation is registered and able to lead. */
+    /** Returns the replies of the replicas that are able to lead and are not stopping. */
     List<Candidate> collectCandidates(PartitionInfo partition) {
+        return collectReplies(partition).stream()
+                .filter(reply -> reply.condition().isBetterThan(ReplicaCondition.SHUTTING_DOWN))
+                .toList();
+    }
+
+    /** A reply counts only while its incarnation is registered. */
+    List<Candidate> collectReplies(PartitionInfo partition) {
         List<Candidate> candidates = new ArrayList<>();
         for (int brokerId : listAskedBrokers(partition)) {
             Report report = reports.get(brokerId);
@@ -136,20 +153,18 @@ final class Election {
             if (report != null && broker != null && report.brokerEpoch() == broker.epoch()) {
                 ReplicaCondition condition = ReplicaCondition.evaluateReplica(broker, report.getDirectoryId());
                 boolean intact = isIntact(partition, brokerId, report);
-                if (condition.isBetterThan(ReplicaCondition.SHUTTING_DOWN)) {
-                    candidates.add(new Candidate(
-                            brokerId,
-                            report.getDirectoryId(),
-                            report.getPosition(),
-                            report.logStartOffset(),
-                            report.complete(),
-                            intact,
-                            condition,
-                            report.missingRanges(),
-                            report.waitedMs(),
-                            report.markers(),
-                            partition.isSearchingLogs() || (!intact && precedesCompletedSearch(partition, report))));
-                }
+                candidates.add(new Candidate(
+                        brokerId,
+                        report.getDirectoryId(),
+                        report.getPosition(),
+                        report.logStartOffset(),
+                        report.complete(),
+                        intact,
+                        condition,
+                        report.missingRanges(),
+                        report.waitedMs(),
+                        report.markers(),
+                        partition.isSearchingLogs() || (!intact && precedesCompletedSearch(partition, report))));
             }
         }
         return candidates;

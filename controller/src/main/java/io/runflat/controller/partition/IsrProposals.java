@@ -55,7 +55,9 @@ public final class IsrProposals {
             CodeProbes.recordHit("controller.proposal_with_stale_partition_epoch");
             return ControllerError.STALE_PARTITION_EPOCH;
         }
-        if (brokerId != partition.leader() || !isWellFormed(proposal, partition)) {
+        if (brokerId != partition.leader()
+                || !isWellFormed(proposal, partition)
+                || !isAllowedByCommitRule(proposal.action(), partition.commitRule())) {
             return INVALID_REQUEST;
         }
         PartitionChange change = new PartitionChange(partition);
@@ -93,6 +95,18 @@ public final class IsrProposals {
                 && isr.stream().map(partition::getSlot).distinct().count() == isr.size()
                 && added.equals(admitted)
                 && (added.isEmpty() || proposal.action() == AlterPartitionsRequest.Action.CHANGE_ISR);
+    }
+
+    /**
+     * While a partition leaves the quorum rule, {@code minInsyncReplicas} copies may be fewer than an election assumes.
+     */
+    private static boolean isAllowedByCommitRule(AlterPartitionsRequest.Action action, CommitRule rule) {
+        return switch (action) {
+            case CHANGE_ISR, COMPLETE_HANDOVER -> true;
+            case COMPLETE_REASSIGNMENT, CONFIRM_MIN_INSYNC_REPLICAS, RELEASE_REPLICAS ->
+                rule != CommitRule.LEAVING_QUORUM;
+            case CONFIRM_COMMIT_RULE -> rule == CommitRule.LEAVING_QUORUM;
+        };
     }
 
     private static void recordCompleteness(Proposal proposal, PartitionChange change) {
@@ -134,9 +148,6 @@ public final class IsrProposals {
     /** A higher minimum needs complete copies, so it has its own confirmation. */
     private static ControllerError confirmCommitRule(PartitionChange change) {
         PartitionInfo partition = change.getPrevious();
-        if (partition.commitRule() != CommitRule.LEAVING_QUORUM) {
-            return INVALID_REQUEST;
-        }
         change.setCommitRule(CommitRule.ALL_MEMBERS);
         if (partition.recoveryMinInsyncReplicas() == partition.minInsyncReplicas()) {
             change.confirmMinInsyncReplicas();

@@ -6,11 +6,12 @@ import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
- * Fits the leader, the handover and the ISR of a partition to the condition of its replicas. It only picks from the ISR
- * and only removes from it, which is always safe because every ISR member has the log up to the high watermark. An
- * incomplete member can lead, but must fetch its absent ranges before it serves them.
+ * Fits the leader, the handover and the ISR of a partition to the condition of its replicas. It only removes from the
+ * ISR, and picks a leader only if every ISR member has the log up to the high watermark. An incomplete member can lead,
+ * but must fetch its absent ranges before it serves them.
  */
 final class LeadershipPolicy {
     private final MetadataState state;
@@ -19,10 +20,10 @@ final class LeadershipPolicy {
         this.state = state;
     }
 
-    /** Leaves the partition without a leader, which starts a recovery election, if no ISR member is available. */
+    /** Leaves the partition without a leader, which starts an election, unless an ISR member can lead at once. */
     void applyPolicy(PartitionChange change) {
         if (getCondition(change, change.getLeader()) == ReplicaCondition.UNAVAILABLE) {
-            change.setLeader(findBestIsrMember(change));
+            change.replaceLeader(findBestIsrMember(change));
         }
         if (change.getLeader() != NO_BROKER) {
             shrinkIsr(change);
@@ -39,9 +40,13 @@ final class LeadershipPolicy {
 
     /** Returns the available ISR member that is best suited to lead, or {@code NO_BROKER}. */
     int findBestIsrMember(PartitionChange change) {
+        return findBestIsrMember(change, _ -> true);
+    }
+
+    int findBestIsrMember(PartitionChange change, IntPredicate isEligible) {
         int best = NO_BROKER;
         for (int brokerId : change.getLeaderPreference()) {
-            if (isBetterLeader(change, brokerId, best)) {
+            if (isEligible.test(brokerId) && isBetterLeader(change, brokerId, best)) {
                 best = brokerId;
             }
         }

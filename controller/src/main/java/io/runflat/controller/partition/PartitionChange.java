@@ -215,6 +215,11 @@ public final class PartitionChange {
         handoverTarget = NO_BROKER;
     }
 
+    /** Starts an election instead if {@code successor}, an ISR member, may lack committed records. */
+    void replaceLeader(int successor) {
+        setLeader(commitRule.allowsLaggingMembers() ? NO_BROKER : successor);
+    }
+
     int getHandoverTarget() {
         return handoverTarget;
     }
@@ -242,12 +247,30 @@ public final class PartitionChange {
         commitRule = rule;
     }
 
+    /**
+     * Selects {@link CommitRule#QUORUM} if the ISR has a member that a commit can do without. A reassignment may
+     * complete with only {@code minInsyncReplicas} targets in the ISR, so that number must be a quorum.
+     */
+    void updateCommitRule(boolean isQuorumAllowed) {
+        if (leader == NO_BROKER) {
+            return;
+        }
+        if (isQuorumAllowed
+                && isr.size() > Math.max(PartitionInfo.MIN_QUORUM_SIZE, minInsyncReplicas)
+                && (targetReplicas.isEmpty() || minInsyncReplicas >= PartitionInfo.MIN_QUORUM_SIZE)) {
+            commitRule = CommitRule.QUORUM;
+        } else if (commitRule == CommitRule.QUORUM) {
+            commitRule = CommitRule.LEAVING_QUORUM;
+        }
+    }
+
     /** Makes {@code winner} the leader and the only ISR member. */
     void electCandidate(Candidate winner) {
         setDirectoryId(winner.brokerId(), winner.directoryId());
         setComplete(winner.brokerId(), winner.complete());
         setIsr(List.of(winner.brokerId()));
         setLeader(winner.brokerId());
+        commitRule = CommitRule.ALL_MEMBERS;
     }
 
     /** Elects {@code winner} although its log may lack committed records. */

@@ -11,6 +11,7 @@ import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
+import io.runflat.metadata.ServingSets;
 import io.runflat.metadata.TopicConfig;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -50,6 +51,7 @@ public final class PartitionControl {
     private final LeadershipPolicy policy;
     private final SubstituteControl substitutes;
     private final Map<PartitionId, Handover> handovers = new LinkedHashMap<>();
+    private int appliedClusterVersion;
 
     public PartitionControl(MetadataWriter writer, SubstituteConfig substituteConfig) {
         this.writer = writer;
@@ -131,6 +133,7 @@ public final class PartitionControl {
         policy.applyPolicy(change);
         // The policy may have removed a target of a reassignment from the ISR.
         updateMinInsyncReplicas(partitionId, change);
+        change.updateCommitRule(isQuorumAllowed(getTopicConfig(partitionId)));
         if (!change.hasChanges()) {
             return;
         }
@@ -139,7 +142,7 @@ public final class PartitionControl {
         writer.writeRecord(new MetadataRecord.Partition(partitionId, next));
         countChanges(previous, next);
         if (next.forcedElectionEpoch() == next.leaderEpoch() && previous.recovering()) {
-            recordReplacedIsr(previous.isr());
+            ServingSets.listSets(previous).forEach(this::recordReplacedIsr);
         }
         if (next.handoverTarget() == NO_BROKER) {
             handovers.remove(partitionId);
@@ -158,6 +161,27 @@ public final class PartitionControl {
                 && state.getClusterVersion() >= ClusterVersion.REPLACED_ISRS
                 && !record.equals(state.getReplacedIsrs().get(record.brokerIds()))) {
             writer.writeRecord(record);
+        }
+    }
+
+    private boolean isQuorumAllowed(TopicConfig config) {
+        return state.getClusterVersion() >= ClusterVersion.QUORUM_COMMIT && config.allowsQuorumCommit();
+    }
+
+    /** Gives each partition the commit rule of the current cluster version, in entries of bounded size. */
+    private void applyClusterVersion() {
+        if (appliedClusterVersion == state.getClusterVersion()) {
+            return;
+        }
+        state.forEachPartition((partitionId, partition) -> {
+            if (!partition.commitsOnQuorum()
+                    && isQuorumAllowed(getTopicConfig(partitionId))
+                    && !writer.isBatchLarge()) {
+                writeChange(partitionId, new PartitionChange(partition));
+            }
+        });
+        if (!writer.isBatchLarge()) {
+            appliedClusterVersion = state.getClusterVersion();
         }
     }
 
@@ -206,6 +230,7 @@ public final class PartitionControl {
 
     /** An unresponsive leader keeps its partitions until it is fenced; see {@link PreferredElections#advanceTime}. */
     public void advanceTime(long elapsedMs, IntPredicate isBrokerUnresponsive) {
+        applyClusterVersion();
         substitutes.advanceTime(elapsedMs);
         List<PartitionId> expired = new ArrayList<>();
         handovers.forEach((partitionId, handover) -> {
@@ -227,7 +252,7 @@ public final class PartitionControl {
             if (partition != null) {
                 CodeProbes.recordHit("controller.handover_timed_out");
                 PartitionChange change = new PartitionChange(partition);
-                change.setLeader(partition.handoverTarget());
+                change.replaceLeader(partition.handoverTarget());
                 writeChange(partitionId, change);
             }
         }

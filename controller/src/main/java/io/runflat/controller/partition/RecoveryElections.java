@@ -19,10 +19,11 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the log positions that brokers report for the partitions without an available ISR member, and passes each
- * {@link Election} to its {@link ElectionPolicy} or to a {@link ForcedElection}.
+ * Collects the log positions that brokers report for the partitions without a leader. An {@link Election} ends as a
+ * {@link QuorumElection} if it can, and otherwise by its {@link ElectionPolicy} or a {@link ForcedElection}.
  */
 public final class RecoveryElections {
     /** A pass over the elections of a full restart would leave the loop no time for the replies that end them. */
@@ -160,10 +161,20 @@ public final class RecoveryElections {
         if (partition == null || partition.leaderEpoch() != election.leaderEpoch) {
             return true;
         }
-        PartitionChange change = getPolicy(partition).advanceElection(election, partition, elapsedMs);
+        PartitionChange change = decideElection(election, partition, elapsedMs);
         if (change != null) {
             partitions.writeChange(election.partitionId, change);
         }
         return change != null;
+    }
+
+    private @Nullable PartitionChange decideElection(Election election, PartitionInfo partition, long elapsedMs) {
+        if (partition.isInQuorumElection()) {
+            QuorumElection quorumElection = new QuorumElection(election, partition);
+            if (quorumElection.hasPossibleWinner()) {
+                return quorumElection.advanceElection(partitions.getPolicy(), elapsedMs);
+            }
+        }
+        return getPolicy(partition).advanceElection(election, partition, elapsedMs);
     }
 }

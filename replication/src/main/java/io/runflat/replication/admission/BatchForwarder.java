@@ -94,7 +94,7 @@ public final class BatchForwarder {
         }
         PartitionInfo info = shard.getImage().findPartition(batch.partitionId);
         return info != null
-                && info.leader() != PartitionInfo.NO_BROKER
+                && (info.leader() != PartitionInfo.NO_BROKER || info.isInQuorumElection())
                 && (info.leader() != shard.getBrokerId() || batch.wasAppended)
                 && (origin.forwarding() == ForwardingPolicy.ALWAYS
                         || batch.hasReachedLeader

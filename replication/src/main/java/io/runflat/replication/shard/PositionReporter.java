@@ -24,8 +24,8 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * Answers recovery elections, and repeats the responses until they end. A recovering replica has no role, so its
- * position cannot change before the next leader epoch. In a log search, the logs that no replica uses answer too.
+ * Answers elections, and repeats the responses until they end. A recovering replica has no role, so its position cannot
+ * change before the next leader epoch. In a log search, the logs that no replica uses answer too.
  */
 final class PositionReporter {
     private static final long REPEAT_INTERVAL_MS = 250;
@@ -45,6 +45,8 @@ final class PositionReporter {
     private final int shardIndex;
     private final int shardCount;
     private final Ticker.Task reportTask;
+
+    private final List<Replica> newVoters = new ArrayList<>();
 
     private Map<ElectionId, Long> startTimesMs = new HashMap<>();
     private long nextReportTimeMs;
@@ -68,7 +70,44 @@ final class PositionReporter {
         this.reportTask = shard.getTicker().createTask(this::onTick);
     }
 
-    void startReporting() {
+    /**
+     * Called after each change of a replica. A quorum election delays clients, so its first reply waits for neither a
+     * tick nor an earlier request. The replies to one image share a request.
+     */
+    void reportReplica(Replica replica) {
+        ReplicaState state = replica.getState();
+        if (!state.getInfo().recovering()) {
+            return;
+        }
+        if (!state.getInfo().isInQuorumElection() || !state.wasInIsr()) {
+            startReporting();
+        } else if (startTimesMs.putIfAbsent(getElectionId(state), shard.getTimeMs()) == null) {
+            if (newVoters.isEmpty()) {
+                shard.getLoop().execute(this::reportNewVoters);
+            }
+            newVoters.add(replica);
+            reportTask.activate();
+        }
+    }
+
+    private void reportNewVoters() {
+        List<Reply> replies = newVoters.stream()
+                .filter(replica -> !replica.isClosed())
+                .map(Replica::getState)
+                .filter(PositionReporter::canReply)
+                .map(replica -> createReply(replica, startTimesMs))
+                .toList();
+        newVoters.clear();
+        if (!replies.isEmpty()) {
+            controller.send(
+                    new ReportPositionsRequest(shard.getBrokerId(), shard.getBrokerEpoch(), replies),
+                    REQUEST_TIMEOUT_MS,
+                    shard.getLoop(),
+                    _ -> {});
+        }
+    }
+
+    private void startReporting() {
         nextReportTimeMs = 0;
         reportTask.activate();
     }
@@ -112,8 +151,15 @@ final class PositionReporter {
         return Stream.concat(
                         replicas.values().stream().map(Replica::getState),
                         isSearching ? findUnusedLogs(image) : Stream.empty())
-                .filter(replica ->
-                        replica.getInfo().recovering() && replica.getDirectory().getHealth() != DirectoryHealth.FAILED);
+                .filter(PositionReporter::canReply);
+    }
+
+    private static boolean canReply(ReplicaState replica) {
+        return replica.getInfo().recovering() && replica.getDirectory().getHealth() != DirectoryHealth.FAILED;
+    }
+
+    private static ElectionId getElectionId(ReplicaState replica) {
+        return new ElectionId(replica.getId(), replica.getInfo().leaderEpoch());
     }
 
     private Stream<ReplicaState> findUnusedLogs(ClusterImage image) {
@@ -133,8 +179,7 @@ final class PositionReporter {
     }
 
     private Reply createReply(ReplicaState replica, Map<ElectionId, Long> previousStartTimesMs) {
-        ElectionId electionId =
-                new ElectionId(replica.getId(), replica.getInfo().leaderEpoch());
+        ElectionId electionId = getElectionId(replica);
         long startTimeMs = previousStartTimesMs.getOrDefault(electionId, shard.getTimeMs());
         startTimesMs.put(electionId, startTimeMs);
         boolean needsComparison = replica.getInfo().isSearchingLogs() || replica.hasMissedForcedElection();
@@ -148,7 +193,8 @@ final class PositionReporter {
                 listMissingRanges(replica.getLog()),
                 replica.getDirectory().hasDiscardedFrame(),
                 shard.getTimeMs() - startTimeMs,
-                needsComparison ? listLastEpochMarkers(replica.getLog()) : null);
+                needsComparison ? listLastEpochMarkers(replica.getLog()) : null,
+                replica.wasInIsr());
     }
 
     private static List<EpochMarker> listLastEpochMarkers(PartitionLog log) {

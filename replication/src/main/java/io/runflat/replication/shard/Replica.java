@@ -274,7 +274,9 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     @Override
     public boolean isLeadershipExpected() {
-        return (!closed && state.getInfo().handoverTarget() == state.getShard().getBrokerId())
+        PartitionInfo info = state.getInfo();
+        return (!closed && info.handoverTarget() == state.getShard().getBrokerId())
+                || (!closed && info.isInQuorumElection() && state.wasInIsr())
                 || (follower != null && follower.isElectionExpected());
     }
 

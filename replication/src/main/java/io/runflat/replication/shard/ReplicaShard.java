@@ -211,9 +211,6 @@ final class ReplicaShard implements Shard {
             }
             if (isAssigned(info)) {
                 applyAssignment(topic, partitionId);
-                if (info.recovering()) {
-                    positionReporter.startReporting();
-                }
             } else {
                 replicasRemoved |= closeRemovedReplica(topic, partitionId);
             }
@@ -227,6 +224,7 @@ final class ReplicaShard implements Shard {
             existing.applyTopic(topic);
             compactor.updateReplica(existing.getState());
             logs.deleteObsoleteCopies(existing.getState());
+            positionReporter.reportReplica(existing);
         } else if (isSpareSubstitute(topic.partitions().get(partitionId.index()))) {
             scheduleSubstitute(partitionId);
         } else {
@@ -281,9 +279,7 @@ final class ReplicaShard implements Shard {
             replicas.put(partitionId, replica);
             compactor.updateReplica(state);
             replicaListeners.forEach(listener -> listener.accept(replica));
-            if (state.getInfo().recovering()) {
-                positionReporter.startReporting();
-            }
+            positionReporter.reportReplica(replica);
         }
     }
 

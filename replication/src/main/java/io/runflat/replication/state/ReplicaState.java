@@ -31,6 +31,7 @@ public final class ReplicaState {
     private final StaleReaders staleReaders;
     private TopicInfo topic;
     private PartitionInfo info;
+    private boolean wasInIsr;
     private long leaderHighWatermark;
     /** The forced election for which {@link #commonPrefixEndOffset} holds. */
     private int comparedElectionEpoch = -1;
@@ -52,6 +53,7 @@ public final class ReplicaState {
         this.topic = topic;
         this.info = topic.partitions().get(log.getPartitionId().index());
         this.staleReaders = new StaleReaders(shard, info);
+        this.wasInIsr = info.isr().contains(shard.getBrokerId());
     }
 
     public PartitionId getId() {
@@ -105,6 +107,12 @@ public final class ReplicaState {
         this.topic = topic;
         this.info = topic.partitions().get(getId().index());
         staleReaders.applyInfo(previous, info);
+        wasInIsr = wasInIsr || info.isr().contains(shard.getBrokerId());
+    }
+
+    /** Returns whether this replica has been an ISR member since it opened, so that no restart has cost it a record. */
+    public boolean wasInIsr() {
+        return wasInIsr;
     }
 
     public StaleReaders getStaleReaders() {

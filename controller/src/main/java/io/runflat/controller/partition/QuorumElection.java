@@ -1,0 +1,96 @@
+package io.runflat.controller.partition;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.ReplicaCondition;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends the election of a partition whose ISR members may lack committed records, from the replies of running members.
+ *
+ * <p>A committed record is on {@linkplain PartitionInfo#getElectionQuorumSize a quorum} of the slots of the
+ * {@linkplain PartitionInfo#getVoters voters}, or else on every ISR member. A voter <em>supports</em> a candidate if it
+ * has replied with no higher position, from a process that has been in the ISR and so has lost nothing. A candidate can
+ * win if an ISR member supports it, and the voters that do not support it span fewer slots than a quorum. It then has
+ * every committed record, and the previous leader can neither commit nor confirm a read.
+ */
+final class QuorumElection {
+    /**
+     * How long the other available ISR members may take once a candidate can win. Without their replies, a leader that
+     * has failed to hand over could be the only such candidate.
+     */
+    private static final long REPLY_TIMEOUT_MS = 100;
+
+    /** A replica that missed a deletion of records differs only in its log start. */
+    private static final Comparator<Candidate> LOG_ORDER =
+            Comparator.comparing(Candidate::position).thenComparingLong(Candidate::logStartOffset);
+
+    private final Election election;
+    private final PartitionInfo partition;
+    private final List<Candidate> replies;
+    private final List<Candidate> possibleWinners;
+
+    QuorumElection(Election election, PartitionInfo partition) {
+        this.election = election;
+        this.partition = partition;
+        this.replies = election.collectReplies(partition).stream()
+                .filter(this::isCounted)
+                .toList();
+        this.possibleWinners = replies.stream().filter(this::canWin).toList();
+    }
+
+    boolean hasPossibleWinner() {
+        return !possibleWinners.isEmpty();
+    }
+
+    /** Requires {@link #hasPossibleWinner}. Returns the change that ends the election, or null while it must wait. */
+    @Nullable
+    PartitionChange advanceElection(LeadershipPolicy policy, long elapsedMs) {
+        PartitionChange change = new PartitionChange(partition);
+        election.decidableMs = election.decidableMs < 0 ? 0 : election.decidableMs + elapsedMs;
+        boolean isReplyPending = partition.isr().stream()
+                .anyMatch(brokerId -> !containsBroker(replies, brokerId)
+                        && policy.getCondition(change, brokerId) != ReplicaCondition.UNAVAILABLE);
+        if (isReplyPending && election.decidableMs < REPLY_TIMEOUT_MS) {
+            return null;
+        }
+        int winnerId = policy.findBestIsrMember(change, brokerId -> containsBroker(possibleWinners, brokerId));
+        if (winnerId == PartitionInfo.NO_BROKER) {
+            CodeProbes.recordHit("controller.former_member_elected");
+            change.electCandidate(Collections.max(possibleWinners, Candidate.ORDER));
+        } else {
+            change.setLeader(winnerId);
+        }
+        CodeProbes.recordHit("controller.quorum_election");
+        if (replies.stream().map(Candidate::position).distinct().count() > 1) {
+            CodeProbes.recordHit("controller.quorum_election_with_lagging_voter");
+        }
+        return change;
+    }
+
+    private boolean isCounted(Candidate reply) {
+        return reply.intact() && (partition.isr().contains(reply.brokerId()) || election.wasInIsr(reply.brokerId()));
+    }
+
+    private boolean canWin(Candidate candidate) {
+        List<Integer> supporterIds = replies.stream()
+                .filter(reply -> LOG_ORDER.compare(reply, candidate) <= 0)
+                .map(Candidate::brokerId)
+                .toList();
+        long otherSlotCount = partition.getVoters().stream()
+                .filter(brokerId -> !supporterIds.contains(brokerId))
+                .map(partition::getSlot)
+                .distinct()
+                .count();
+        return candidate.condition() != ReplicaCondition.UNAVAILABLE
+                && !Collections.disjoint(supporterIds, partition.isr())
+                && otherSlotCount < partition.getElectionQuorumSize();
+    }
+
+    private static boolean containsBroker(List<Candidate> candidates, int brokerId) {
+        return candidates.stream().anyMatch(candidate -> candidate.brokerId() == brokerId);
+    }
+}
