@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * inline.
  *
  * <p>Invariant: {@code startOffset <= committedOffset <= endOffset}. A mutation is visible at once and reaches the WAL
- * in call order. After a crash, the log is in a state no older than the one last reported durable, except that the
+ * in call order, unless it is an append during a {@link WalBypass}. After a crash, the log is in a state no older than the one last reported durable, except that the
  * committed and start offsets may be lower. Data at or above the committed offset is always in memory.
  */
 public interface PartitionLog {
@@ -35,6 +35,9 @@ public interface PartitionLog {
 
         /** See {@link LogRanges#findStaleRange}. */
         default void onStaleRangeFound() {}
+
+        /** A {@link WalBypass} has ended, and may have left absent ranges. */
+        default void onBypassEnded() {}
     }
 
     PartitionId getPartitionId();
@@ -201,4 +204,6 @@ public interface PartitionLog {
     LogDamage getDamage();
 
     LogRanges getRanges();
+
+    WalBypass getBypass();
 }

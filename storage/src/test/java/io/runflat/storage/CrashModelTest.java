@@ -30,6 +30,7 @@ final class CrashModelTest {
         assertThat(CodeProbes.getCounts())
                 .containsKeys(
                         "storage.block_read",
+                        "storage.bypass_journaled_as_skip",
                         "storage.checkpoint",
                         "storage.cold_read",
                         "storage.copy_file_read",
@@ -165,6 +166,7 @@ final class CrashModelTest {
         }
 
         private void closeDirectory() {
+            logs.forEach(ModelledLog::endBypass);
             storage.closeDirectory();
             storage.scheduler.runForMs(1_000);
             logs.forEach(ModelledLog::observeDurablePosition);

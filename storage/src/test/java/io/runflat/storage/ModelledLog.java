@@ -67,8 +67,29 @@ final class ModelledLog {
             if (!committed.isEmpty()) {
                 ranges.replaceRange(log, committed);
             }
+        } else if (choice < 955) {
+            changeBypass(log.getBypass());
         } else {
             checkRandomRead(log);
+        }
+    }
+
+    private void changeBypass(WalBypass bypass) {
+        if (!bypass.isActive()) {
+            bypass.startBypass();
+        }
+        switch (random.nextInt(4)) {
+            case 0 -> bypass.endBypass();
+            case 1 -> {}
+            default -> bypass.allowDrops();
+        }
+    }
+
+    /** A leader resigns before its directory closes. */
+    void endBypass() {
+        PartitionLog log = storage.findLog(partitionIndex);
+        if (log != null) {
+            log.getBypass().endBypass();
         }
     }
 
@@ -187,7 +208,10 @@ final class ModelledLog {
         int sizeBytes = random.nextInt(40) == 0 ? random.nextInt(2_000, 40_000) : random.nextInt(61, 900);
         // Runs of compressible and of random batches alternate.
         sizeBytes |= (log.getEndOffset() / 64 + partitionIndex) % 2 == 0 ? TestBatch.COMPRESSIBLE_REMAINDER : 0;
-        if (storage.getStore(partitionIndex).hasCapacity(sizeBytes)) {
+        boolean isBypassed = log.getBypass().isActive();
+        if (isBypassed
+                ? log.getBypass().hasCapacity(sizeBytes)
+                : storage.getStore(partitionIndex).hasCapacity(sizeBytes)) {
             long producerId = random.nextLong(-1, PRODUCER_COUNT);
             TestBatch batch = new TestBatch(
                     log.getEndEpoch(),
@@ -198,6 +222,9 @@ final class ModelledLog {
                     producerId,
                     states.getLast().getNextSequence(producerId));
             batch.appendTo(log);
+            if (isBypassed) {
+                ranges.recordBypassedBatch(batch);
+            }
             states.add(states.getLast().withBatch(batch));
         }
     }

@@ -22,6 +22,9 @@ final class ModelledRanges {
     /** Skipped, and not reported as durably replaced. */
     private final Set<TestBatch> possiblyAbsent = new HashSet<>();
 
+    /** Bypassed, so that the cache may serve it although it is absent. */
+    private final Set<TestBatch> possiblyCached = new HashSet<>();
+
     private final Set<TestBatch> possiblyRemoved = new HashSet<>();
 
     /** Where a skip or a whole replacement starts or ends. */
@@ -58,6 +61,12 @@ final class ModelledRanges {
                 1_000,
                 0);
         return result;
+    }
+
+    void recordBypassedBatch(TestBatch batch) {
+        possiblyAbsent.add(batch);
+        possiblyCached.add(batch);
+        boundaries.addAll(List.of(batch.baseOffset(), batch.getEndOffset()));
     }
 
     /** Starts to replace some of the {@code committed} batches, whether they are held, absent or only in memory. */
@@ -128,9 +137,11 @@ final class ModelledRanges {
         boolean isAbsent = log.getRanges().listAbsentRanges().stream()
                 .anyMatch(absent -> absent.range().containsOffset(offset));
         if (isAbsent) {
-            assertThat(status).isEqualTo(ReadStatus.ABSENT);
             assertThat(possiblyAbsent).contains(expected.getFirst());
-            return;
+            if (!output.isReadable() || !possiblyCached.contains(expected.getFirst())) {
+                assertThat(status).isEqualTo(ReadStatus.ABSENT);
+                return;
+            }
         }
         assertThat(status).isEqualTo(output.isReadable() ? ReadStatus.OK : ReadStatus.PENDING);
         for (int index = 0; output.isReadable(); index++) {

@@ -23,7 +23,7 @@ final class ColdCache {
     private static final int MAX_RUNNING_QUERIES = 4;
     private static final long WINDOW_TIMEOUT_MS = 30_000;
 
-    /** Verified batches from a segment, and the file position after them. */
+    /** Verified batches from a segment and the file position after them, or batches that a bypass has dropped. */
     static final class Window {
         private final Consumer<Window> onRemoved;
         final Chunk chunk;

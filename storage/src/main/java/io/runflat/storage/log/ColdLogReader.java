@@ -45,6 +45,15 @@ final class ColdLogReader {
         return floor != null && offset < floor.getValue().chunk.getEndOffset() ? floor.getValue().chunk : null;
     }
 
+    /** Takes ownership of a chunk that the tail has dropped, so that consumers near the log end still find it. */
+    void addDroppedChunk(Chunk chunk) {
+        Window window = new Window(
+                this::removeWindow, chunk, SegmentQuery.UNKNOWN_POSITION, log.state.tail.getEndPosition());
+        addWindow(window);
+        // It must not displace a window that a reader waits for.
+        cache.recordUse(window, true);
+    }
+
     /** Starts to read the next window once a reader has passed the middle of {@code chunk}. */
     void recordRead(Chunk chunk, int endPosition) {
         Window window = Objects.requireNonNull(windowsByBaseOffset.get(chunk.getBaseOffset()));
@@ -142,14 +151,17 @@ final class ColdLogReader {
     private void completeRead(long offset, long chargedPosition, ReadResult result) {
         loadingOffsets.remove(offset);
         if (result instanceof ReadResult.Batches(Chunk chunk, long endPosition)) {
-            Window replaced = windowsByBaseOffset.get(chunk.getBaseOffset());
-            if (replaced != null) {
-                cache.removeWindow(replaced);
-            }
-            Window window = new Window(this::removeWindow, chunk, endPosition, chargedPosition);
-            cache.addWindow(window);
-            windowsByBaseOffset.put(chunk.getBaseOffset(), window);
+            addWindow(new Window(this::removeWindow, chunk, endPosition, chargedPosition));
         }
         log.notifyListener(PartitionLog.Listener::onReadReady);
+    }
+
+    private void addWindow(Window window) {
+        Window replaced = windowsByBaseOffset.get(window.chunk.getBaseOffset());
+        if (replaced != null) {
+            cache.removeWindow(replaced);
+        }
+        cache.addWindow(window);
+        windowsByBaseOffset.put(window.chunk.getBaseOffset(), window);
     }
 }

@@ -2,6 +2,7 @@ package io.runflat.storage.log;
 
 import static io.runflat.common.Checks.checkState;
 
+import io.runflat.storage.OffsetRange;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.PartitionId;
 import io.runflat.storage.segment.Extent;
@@ -183,6 +184,17 @@ final class ExtentMap {
                 extent.startOffset(),
                 endOffset);
         putExtent(extent);
+    }
+
+    /** {@code hole} is the last extent. */
+    void extendHole(Extent hole, long endOffset, long addedBytes) {
+        Segment segment = hole.segment();
+        removeExtent(hole);
+        addLast(Extent.coverSegment(Segment.createHole(
+                segment.partitionId(),
+                new OffsetRange(hole.startOffset(), endOffset),
+                hole.getSizeBytes() + addedBytes,
+                segment.maxTimestampMs())));
     }
 
     List<Segment> replaceRange(Replacement replacement) {

@@ -13,13 +13,14 @@ import org.jspecify.annotations.Nullable;
  * One open log's state, journal and listener, with the mutations that its readers and its flushes cause. Once closed,
  * it ignores them. Owned by the shard's event loop.
  */
-final class JournaledLog {
+final class JournaledLog implements JournalBypass.Owner {
     static final LogConfig DEFAULT_CONFIG =
             new LogConfig(LogConfig.UNLIMITED, LogConfig.UNLIMITED, 1L << 30, Long.MAX_VALUE);
 
     final ShardResources shard;
     final LogState state;
     final LogJournal journal;
+    final JournalBypass bypass;
     final CommitTimes commitTimes;
     final FlushProgress flushProgress = new FlushProgress();
 
@@ -37,13 +38,15 @@ final class JournaledLog {
         this.onIntegrityChange = onIntegrityChange;
         this.journal = new LogJournal(
                 state, shard.submitter, shard.memory, () -> notifyListener(PartitionLog.Listener::onDurableAdvanced));
+        this.bypass = new JournalBypass(this, shard, state, journal);
     }
 
     void setListener(PartitionLog.Listener newListener) {
         listener = newListener;
     }
 
-    void notifyListener(Consumer<PartitionLog.Listener> notification) {
+    @Override
+    public void notifyListener(Consumer<PartitionLog.Listener> notification) {
         if (listener != null && !closed) {
             notification.accept(listener);
         }
@@ -57,12 +60,14 @@ final class JournaledLog {
         expiryListener.accept(endOffset);
     }
 
-    LogConfig getConfig() {
+    @Override
+    public LogConfig getConfig() {
         return config;
     }
 
     /** See {@link io.runflat.storage.LogRanges#getMaxSegmentBytes}. */
-    long getMaxSegmentBytes() {
+    @Override
+    public long getMaxSegmentBytes() {
         long reserveBytes = shard.services.context().config().segments().reservedDiskBytes();
         return config.isCompacted() && reserveBytes > 0
                 ? Math.min(config.segmentBytes(), reserveBytes / 4)
@@ -73,7 +78,8 @@ final class JournaledLog {
         config = newConfig;
     }
 
-    boolean isClosed() {
+    @Override
+    public boolean isClosed() {
         return closed;
     }
 
@@ -114,11 +120,13 @@ final class JournaledLog {
 
     void persistIntegrity() {
         if (!closed) {
+            bypass.updateJournal();
             journal.logMutation(EntryHeader.Type.INTEGRITY, state.integrity.encodeIntegrity(Unpooled.buffer()));
         }
     }
 
     private void changeStart(long startOffset, long knownBoundary) {
+        bypass.updateJournal();
         recordRemovalOfDamage();
         state.advanceStartOffset(startOffset, knownBoundary);
         journal.logMutation(EntryHeader.Type.START_OFFSET, Unpooled.copyLong(startOffset, state.getFirstBatchOffset()));

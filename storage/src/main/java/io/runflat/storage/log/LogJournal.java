@@ -1,5 +1,11 @@
 package io.runflat.storage.log;
 
+import static io.runflat.common.Checks.checkState;
+
+import io.runflat.storage.file.FormatVersion;
+import io.runflat.storage.SnapshotPiece;
+import io.runflat.storage.LogSnapshot;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
 import io.runflat.storage.memory.ShardMemory;
@@ -24,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogJournal {
     private static final long NO_ENTRY = -1;
+    private static final long NOT_SUSPENDED = Long.MAX_VALUE;
 
     /** No entry up to {@code version} may report a position above {@code position}. */
     private record DurableLimit(long version, LogPosition position) {}
@@ -38,6 +45,10 @@ final class LogJournal {
 
     private List<DurableLimit> durableLimits = List.of();
     private long extensibleEntrySequence = NO_ENTRY;
+
+    /** While the entries are suspended: the log's end after a replay of the submitted ones. */
+    private long journaledOffset = NOT_SUSPENDED;
+
     private int durableEpoch;
     private long durableOffset;
 
@@ -66,14 +77,14 @@ final class LogJournal {
             submitter.extendEntry(entry, length);
             return;
         }
-        submitBatch(chunk, length, null);
+        submitBatches(chunk, length, null);
     }
 
     /** Like {@link #logBatch}, but the batch has its own entry, so that a segment can refer to it. */
     void logLargeBatch(TailChunk chunk, int length, long baseOffset) {
         BatchLocation location = new BatchLocation(baseOffset);
         locations.add(location);
-        submitBatch(chunk, length, location);
+        submitBatches(chunk, length, location);
         sealNewestEntry();
     }
 
@@ -85,7 +96,49 @@ final class LogJournal {
     }
 
     void logMutation(EntryHeader.Type type, ByteBuf payload) {
-        submitEntry(new PendingEntry(createHeader(type), payload.nioBuffer(), 0, payload.readableBytes(), null, null));
+        checkState(
+                journaledOffset >= state.tail.getEndOffset(),
+                "Entry overtakes bypassed batches: type=%s, journaledOffset=%s",
+                type,
+                journaledOffset);
+        submitMutation(type, payload);
+    }
+
+    void logSnapshotPiece(SnapshotPiece piece) {
+        submitMutation(
+                EntryHeader.Type.SNAPSHOT_PIECE,
+                Unpooled.buffer()
+                        .writeByte(piece.formatVersion())
+                        .writeBoolean(piece.isFirst())
+                        .writeBytes(piece.history()));
+    }
+
+    void logSkip(LogPosition target, long absentBytes, long startOffset) {
+        submitMutation(
+                EntryHeader.Type.SKIP,
+                LogCodec.encodePosition(target).writeLong(absentBytes).writeLong(startOffset));
+    }
+
+    /** The caller logs no batch until {@link #resumeEntries}. */
+    void suspendEntries() {
+        journaledOffset = state.tail.getEndOffset();
+    }
+
+    /** Logs the batches from the suspension to the start of {@code snapshot} as a skip. */
+    void logDroppedBatches(LogSnapshot snapshot, long sizeBytes) {
+        for (int pieceIndex = 0; pieceIndex < snapshot.getPieceCount(); pieceIndex++) {
+            logSnapshotPiece(snapshot.encodePiece(pieceIndex, FormatVersion.CURRENT));
+        }
+        journaledOffset = snapshot.start().offset();
+        logSkip(snapshot.start(), sizeBytes, state.getStartOffset());
+    }
+
+    /** Logs {@code chunks}, which have all batches that are neither logged nor dropped. */
+    void resumeEntries(List<TailChunk> chunks) {
+        for (TailChunk chunk : chunks) {
+            submitBatches(chunk, chunk.getChunk().getSizeBytes(), null);
+        }
+        journaledOffset = NOT_SUSPENDED;
     }
 
     /** Later batches get a new entry and version, as they must after a checkpoint has captured the current one. */
@@ -106,18 +159,24 @@ final class LogJournal {
                 .toList();
     }
 
-    private void submitBatch(TailChunk chunk, int length, @Nullable BatchLocation location) {
+    private void submitMutation(EntryHeader.Type type, ByteBuf payload) {
+        submitEntry(new PendingEntry(createHeader(type), payload.nioBuffer(), 0, payload.readableBytes(), null, null));
+    }
+
+    /** Submits the last {@code length} bytes of {@code chunk}. */
+    private void submitBatches(TailChunk chunk, int length, @Nullable BatchLocation location) {
         memory.pinChunk(chunk);
         int index = chunk.getChunk().getSizeBytes() - length;
-        submitEntry(new PendingEntry(
-                createHeader(EntryHeader.Type.BATCHES), chunk.getChunk().getView(), index, length, chunk, location));
+        EntryHeader header = createHeader(EntryHeader.Type.BATCHES);
+        journaledOffset = Math.max(journaledOffset, chunk.getChunk().getEndOffset());
+        submitEntry(new PendingEntry(header, chunk.getChunk().getView(), index, length, chunk, location));
     }
 
     private EntryHeader createHeader(EntryHeader.Type type) {
         // These move the committed offset by themselves; replay would apply the new value to the old data.
         long committedOffset = switch (type) {
             case RESET, SKIP, LOST_RANGE -> 0;
-            default -> state.tail.getCommittedOffset();
+            default -> Math.min(state.tail.getCommittedOffset(), journaledOffset);
         };
         return new EntryHeader(type, state.logId, ++state.version, committedOffset);
     }
@@ -130,7 +189,7 @@ final class LogJournal {
         private final @Nullable TailChunk chunk;
         private final long version = state.version;
         private int endEpoch = state.epochs.getEndEpoch();
-        private long endOffset = state.tail.getEndOffset();
+        private long endOffset = Math.min(state.tail.getEndOffset(), journaledOffset);
 
         PendingEntry(
                 EntryHeader header,

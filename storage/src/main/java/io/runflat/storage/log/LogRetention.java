@@ -48,7 +48,7 @@ final class LogRetention {
 
     /**
      * Returns the end of the last extent that is followed by {@code retention.bytes}. The sum omits uncommitted
-     * batches, absent extents, and the extents that a peer or a due pass may compact further.
+     * batches, absent extents of unknown size, and the extents that a peer or a due pass may compact further.
      */
     private long findEndBySize() {
         LogConfig config = log.getConfig();
@@ -67,7 +67,9 @@ final class LogRetention {
                 return extent.endOffset();
             }
             long cleanOffset = extent.segment().compaction().cleanOffset();
-            if (extent.isHeld() && cleanOffset >= highestCleanOffset) {
+            if (!config.isCompacted() && log.bypass.hasDropped(extent)) {
+                uncompactedBytes += extent.getSizeBytes();
+            } else if (extent.isHeld() && cleanOffset >= highestCleanOffset) {
                 if (!config.isCompacted()
                         || (extent.startOffset() >= uncompactedStartOffset
                                 && !extent.segment().compaction().isCompacted())) {

@@ -200,10 +200,14 @@ public final class LogState {
     }
 
     private void appendHole(long endOffset, long sizeBytes, long maxTimestampMs) {
-        OffsetRange range = new OffsetRange(tail.getEndOffset(), endOffset);
-        extents.addLast(Extent.coverSegment(Segment.createHole(partitionId, range, sizeBytes, maxTimestampMs)));
+        addHole(new OffsetRange(tail.getEndOffset(), endOffset), sizeBytes, maxTimestampMs);
         tail.skipTo(endOffset);
         producers.advanceCommittedOffset(endOffset);
+    }
+
+    /** {@code range} lies above all extents, and the tail lacks it. */
+    void addHole(OffsetRange range, long sizeBytes, long maxTimestampMs) {
+        extents.addLast(Extent.coverSegment(Segment.createHole(partitionId, range, sizeBytes, maxTimestampMs)));
     }
 
     void truncateTo(LogPosition position) {

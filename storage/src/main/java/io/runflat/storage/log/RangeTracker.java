@@ -288,6 +288,7 @@ final class RangeTracker implements LogRanges {
 
     private void publishReplacement(Replacement replacement, Runnable onDurable) {
         CodeProbes.recordHit("storage.range_replaced");
+        log.bypass.updateJournal();
         retainAbsentOffset();
         log.recordRemovalOfDamage();
         List<Segment> unused = state.replaceRange(replacement);

@@ -123,7 +123,7 @@ final class SegmentFlusher {
         Segment target = chooseSegment(log, locations);
         long maxBytes =
                 Math.min(2L * config.segments().flushRunBytes(), getSegmentLimitBytes(log) - target.batchBytes());
-        long limitOffset = tail.getCommittedOffset();
+        long limitOffset = tail.getFlushLimitOffset();
         if (!locations.isEmpty() && log.journal.getDurableOffset() > tail.getFlushedOffset()) {
             // Other replicas may have committed a large batch before it has a location here.
             limitOffset = Math.min(limitOffset, log.journal.getDurableOffset());

@@ -2,6 +2,7 @@ package io.runflat.storage.log;
 
 import static io.runflat.common.Checks.checkState;
 
+import io.runflat.storage.WalBypass;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.BatchSink;
@@ -46,6 +47,7 @@ final class WalBackedLog implements PartitionLog {
     private final SegmentFlusher flusher;
     final RangeTracker ranges;
     private final LogJournal journal;
+    private final JournalBypass bypass;
     private final ColdLogReader coldReader;
 
     /** The snapshot whose pieces are all in the state and in the WAL. */
@@ -60,6 +62,8 @@ final class WalBackedLog implements PartitionLog {
         this.flusher = flusher;
         this.damage = new DamageTracker(core, () -> onFirstCorruption.accept(this));
         this.coldReader = new ColdLogReader(core, damage, coldCache);
+        this.bypass = core.bypass;
+        bypass.setDropListener(coldReader::addDroppedChunk);
         this.ranges = new RangeTracker(core, damage, coldReader);
         this.retention = new LogRetention(core, ranges);
     }
@@ -148,9 +152,10 @@ final class WalBackedLog implements PartitionLog {
     public boolean exceedsUncommittedLimit(int sizeBytes) {
         long uncommittedBytes = state.tail.getUncommittedBytes();
         // The WAL is first in, first out, so more than a second of its rate would only delay the other logs.
-        long shardLimitBytes = Math.min(
-                        shard.config.wal().getUncommittedLimitBytes(),
-                        shard.services.walWriter().getRateLimit().getBytesPerSecond())
+        long rateLimitBytes = bypass.isActive()
+                ? Long.MAX_VALUE
+                : shard.services.walWriter().getRateLimit().getBytesPerSecond();
+        long shardLimitBytes = Math.min(shard.config.wal().getUncommittedLimitBytes(), rateLimitBytes)
                 / shard.memory.getBudget().getShardCount();
         return uncommittedBytes > 0
                 && (uncommittedBytes + sizeBytes > shard.config.memory().getUncommittedLimitBytesPerLog()
@@ -160,6 +165,7 @@ final class WalBackedLog implements PartitionLog {
     @Override
     public void appendEpochMarker(int epoch, long markerId) {
         if (!core.isClosed()) {
+            bypass.endBypass();
             state.appendEpochMarker(epoch, markerId);
             journal.logMutation(
                     EntryHeader.Type.EPOCH_MARKER,
@@ -184,7 +190,9 @@ final class WalBackedLog implements PartitionLog {
         if (state.producers.getProducerCount() > producerCount) {
             shard.producerExpirer.publishNewRow(getPartitionId().topicId());
         }
-        if (length < shard.config.sharing().minBatchBytes()) {
+        if (bypass.isActive()) {
+            bypass.dropCommittedChunks();
+        } else if (length < shard.config.sharing().minBatchBytes()) {
             journal.logBatch(chunk, length);
         } else {
             journal.logLargeBatch(chunk, length, RecordBatches.getBaseOffset(source, index));
@@ -194,6 +202,7 @@ final class WalBackedLog implements PartitionLog {
     @Override
     public void truncateTo(LogPosition position) {
         if (!core.isClosed() && !position.equals(getEndPosition())) {
+            bypass.endBypass();
             core.recordRemovalOfDamage();
             state.truncateTo(position);
             logTruncation(position);
@@ -208,6 +217,7 @@ final class WalBackedLog implements PartitionLog {
     @Override
     public void rollBackTo(LogPosition position) {
         if (!core.isClosed()) {
+            bypass.endBypass();
             core.recordRemovalOfDamage();
             List<Segment> removed = state.rollBackTo(position);
             coldReader.removeWindows(position.offset(), Long.MAX_VALUE);
@@ -220,12 +230,14 @@ final class WalBackedLog implements PartitionLog {
     public void advanceCommittedOffset(long offset) {
         if (!core.isClosed()) {
             state.advanceCommittedOffset(offset);
+            bypass.dropCommittedChunks();
             flusher.flushIfRunIsComplete(core);
         }
     }
 
     @Override
     public void advanceStartOffset(long offset, Runnable onDurable) {
+        bypass.updateJournal();
         ranges.raiseStartOffset(offset);
         shard.submitter.submitBarrier(onDurable);
     }
@@ -255,17 +267,13 @@ final class WalBackedLog implements PartitionLog {
         if (core.isClosed()) {
             return null;
         }
+        bypass.endBypass();
         long nowMs = shard.getTickTimeMs();
         HistoryBuilder history = state.addSnapshotPiece(
                 piece.isFirst(), Unpooled.wrappedBuffer(piece.history()), piece.formatVersion(), nowMs);
         // Done for each piece, so that installing the history does not visit all rows in one turn of the loop.
         history.removeBatchesFrom(piece.start().offset());
-        journal.logMutation(
-                EntryHeader.Type.SNAPSHOT_PIECE,
-                Unpooled.buffer()
-                        .writeByte(piece.formatVersion())
-                        .writeBoolean(piece.isFirst())
-                        .writeBytes(piece.history()));
+        journal.logSnapshotPiece(piece);
         receivedSnapshot = piece.isLast() ? new HistorySnapshot(piece.start(), history.createImage(nowMs)) : null;
         return receivedSnapshot;
     }
@@ -293,15 +301,14 @@ final class WalBackedLog implements PartitionLog {
         core.recordRemovalOfDamage();
         List<Segment> removed = state.skipTo(snapshot.start(), absentBytes, startOffset);
         CodeProbes.recordHit("storage.skip");
-        journal.logMutation(
-                EntryHeader.Type.SKIP,
-                LogCodec.encodePosition(snapshot.start()).writeLong(absentBytes).writeLong(startOffset));
+        journal.logSkip(snapshot.start(), absentBytes, startOffset);
         shard.deleteSegmentsWhenDurable(removed);
     }
 
     @Override
     public void appendLostRange(LostRange lost) {
         if (!core.isClosed()) {
+            bypass.endBypass();
             state.appendLostRange(lost, shard.getTickTimeMs());
             journal.logMutation(EntryHeader.Type.LOST_RANGE, lost.writeTo(Unpooled.buffer()));
             damage.publishLostRange();
@@ -376,11 +383,17 @@ final class WalBackedLog implements PartitionLog {
         return ranges;
     }
 
+    @Override
+    public WalBypass getBypass() {
+        return bypass;
+    }
+
     void logCreation() {
         journal.logMutation(EntryHeader.Type.CREATE, LogCodec.encodePartitionId(state.partitionId, Unpooled.buffer()));
     }
 
     void deleteData() {
+        bypass.endBypass();
         core.recordRemovalOfDamage();
         journal.logMutation(EntryHeader.Type.DELETE, Unpooled.EMPTY_BUFFER);
         shard.deleteSegmentsWhenDurable(state.discardData(getEndOffset()));
@@ -393,6 +406,7 @@ final class WalBackedLog implements PartitionLog {
     }
 
     LogImage createImage() {
+        bypass.updateJournal();
         journal.sealNewestEntry();
         return LogCodec.createImage(state, shard.getTickTimeMs());
     }
@@ -404,6 +418,7 @@ final class WalBackedLog implements PartitionLog {
 
     /** Makes {@code snapshot} the received history of the state, which the caller then installs. */
     private void receiveSnapshot(LogSnapshot snapshot) {
+        bypass.endBypass();
         if (!snapshot.equals(receivedSnapshot)) {
             for (int pieceIndex = 0; pieceIndex < snapshot.getPieceCount(); pieceIndex++) {
                 receiveSnapshotPiece(snapshot.encodePiece(pieceIndex, FormatVersion.CURRENT));

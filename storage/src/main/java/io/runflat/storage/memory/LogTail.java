@@ -1,5 +1,6 @@
 package io.runflat.storage.memory;
 
+import io.runflat.common.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import io.runflat.storage.StorageConfig;
 import java.util.ArrayList;
@@ -13,8 +14,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: {@code firstOffset <= flushedOffset <= committedOffset <= endOffset}. The tail holds one pin on each
  * chunk that ends above the flushed offset.
+ *
+ * <p>During a {@link io.runflat.storage.WalBypass}, the last chunks are <i>unjournaled</i>. They are not flushed, and
+ * have no other pin.
  */
 public final class LogTail {
+    private static final long ALL_JOURNALED = Long.MAX_VALUE;
+
     private final ShardMemory memory;
 
     /** Elements below {@code firstIndex} were evicted. */
@@ -28,7 +34,10 @@ public final class LogTail {
     private long flushedPosition;
     private long committedPosition;
     private long endPosition;
+    private long unjournaledOffset = ALL_JOURNALED;
+    private long unjournaledPosition = ALL_JOURNALED;
     private long publishedUncommittedBytes;
+    private long publishedFlushableBytes;
 
     /** No offset at or above this one was skipped. */
     private long skipEndOffset;
@@ -56,13 +65,18 @@ public final class LogTail {
         return endOffset;
     }
 
-    /** The bytes that the tail has received since its last reset, without truncated ones. */
+    /** The bytes that the tail has received since its last reset, without truncated and dropped ones. */
     public long getEndPosition() {
         return endPosition;
     }
 
+    /** The end of the batches that may be flushed. */
+    public long getFlushLimitOffset() {
+        return Math.min(committedOffset, unjournaledOffset);
+    }
+
     public long getFlushableBytes() {
-        return committedPosition - flushedPosition;
+        return Math.min(committedPosition, unjournaledPosition) - flushedPosition;
     }
 
     public long getUncommittedBytes() {
@@ -91,7 +105,8 @@ public final class LogTail {
     private int chooseChunkBytes(int batchBytes) {
         StorageConfig.Memory config = memory.getBudget().getConfig();
         long shareBytes = endPosition == 0 ? 0 : memory.getUnusedBytesPerLog();
-        long proportionalBytes = Long.highestOneBit(Math.max((endPosition - flushedPosition) / 2, shareBytes));
+        long pinnedBytes = endPosition - (unjournaledOffset == ALL_JOURNALED ? flushedPosition : unjournaledPosition);
+        long proportionalBytes = Long.highestOneBit(Math.max(pinnedBytes / 2, shareBytes));
         int chunkBytes = Math.clamp(proportionalBytes, config.minChunkBytes(), config.maxChunkBytes());
         return batchBytes > chunkBytes / 4 ? batchBytes : chunkBytes;
     }
@@ -145,9 +160,8 @@ public final class LogTail {
     }
 
     public void advanceCommittedOffset(long offset) {
-        long position = findLogicalPosition(offset);
-        memory.addFlushableBytes(position - committedPosition);
-        committedPosition = position;
+        committedPosition = findLogicalPosition(offset);
+        publishFlushableBytes();
         publishUncommittedBytes();
         committedOffset = offset;
     }
@@ -163,8 +177,8 @@ public final class LogTail {
         if (offset == endOffset) {
             writableChunk = null;
         }
-        memory.addFlushableBytes(flushedPosition - position);
         flushedPosition = position;
+        publishFlushableBytes();
         flushedOffset = findNextOffset(offset);
     }
 
@@ -208,7 +222,6 @@ public final class LogTail {
         chunks.clear();
         firstIndex = 0;
         writableChunk = null;
-        memory.addFlushableBytes(-getFlushableBytes());
         flushedOffset = offset;
         committedOffset = offset;
         endOffset = offset;
@@ -216,7 +229,74 @@ public final class LogTail {
         flushedPosition = 0;
         committedPosition = 0;
         endPosition = 0;
+        publishFlushableBytes();
         publishUncommittedBytes();
+    }
+
+    /** Puts all later batches into unjournaled chunks. */
+    public void startUnjournaledChunks() {
+        writableChunk = null;
+        unjournaledOffset = endOffset;
+        unjournaledPosition = endPosition;
+    }
+
+    /** Returns the unjournaled chunks, which are ordinary ones from now on. */
+    public List<TailChunk> endUnjournaledChunks() {
+        List<TailChunk> unjournaled = List.copyOf(getUnjournaledChunks());
+        unjournaledOffset = ALL_JOURNALED;
+        unjournaledPosition = ALL_JOURNALED;
+        publishFlushableBytes();
+        return unjournaled;
+    }
+
+    /**
+     * Removes the first unjournaled chunk, as if its offsets had been skipped, and passes its ownership to the caller.
+     * Returns null if it has uncommitted batches or receives the appends.
+     */
+    public @Nullable Chunk dropCommittedChunk() {
+        List<TailChunk> unjournaled = getUnjournaledChunks();
+        if (unjournaled.isEmpty()
+                || unjournaled.getFirst().equals(writableChunk)
+                || unjournaled.getFirst().chunk.getEndOffset() > committedOffset) {
+            return null;
+        }
+        Chunk dropped = memory.detachChunk(unjournaled.removeFirst());
+        unjournaled.forEach(later -> later.logicalPosition -= dropped.getSizeBytes());
+        committedPosition -= dropped.getSizeBytes();
+        endPosition -= dropped.getSizeBytes();
+        if (flushedOffset == unjournaledOffset) {
+            flushedOffset = dropped.getEndOffset();
+        }
+        unjournaledOffset = dropped.getEndOffset();
+        skipEndOffset = unjournaledOffset;
+        return dropped;
+    }
+
+    /** Lets {@link #dropCommittedChunk} remove all committed batches of the unjournaled chunks. */
+    public void splitAtCommittedOffset() {
+        writableChunk = null;
+        Chunk chunk = committedOffset > unjournaledOffset ? findChunk(committedOffset) : null;
+        if (chunk == null || chunk.getBaseOffset() == committedOffset) {
+            return;
+        }
+        int position = chunk.findPosition(committedOffset);
+        TailChunk suffix =
+                memory.allocateChunk(this, chunk.getSizeBytes() - position, committedOffset, committedPosition);
+        while (position < chunk.getSizeBytes()) {
+            int batchBytes = RecordBatches.getSize(chunk.getBuffer(), position);
+            suffix.chunk.appendBatch(chunk.getBuffer(), position, batchBytes);
+            position += batchBytes;
+        }
+        chunk.truncateTo(committedOffset);
+        chunks.add(findChunkIndex(committedOffset) + 1, suffix);
+    }
+
+    private List<TailChunk> getUnjournaledChunks() {
+        int index = chunks.size();
+        while (index > firstIndex && chunks.get(index - 1).chunk.getBaseOffset() >= unjournaledOffset) {
+            index--;
+        }
+        return chunks.subList(index, chunks.size());
     }
 
     /** Pins the batches from the flushed offset to {@code limitOffset}: at most {@code maxBytes}, but at least one. */
@@ -250,6 +330,11 @@ public final class LogTail {
             chunks.subList(0, firstIndex).clear();
             firstIndex = 0;
         }
+    }
+
+    private void publishFlushableBytes() {
+        memory.addFlushableBytes(getFlushableBytes() - publishedFlushableBytes);
+        publishedFlushableBytes = getFlushableBytes();
     }
 
     private void publishUncommittedBytes() {

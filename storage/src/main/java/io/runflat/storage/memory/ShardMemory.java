@@ -1,5 +1,7 @@
 package io.runflat.storage.memory;
 
+import static io.runflat.common.Checks.checkState;
+
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import java.util.Collections;
@@ -112,6 +114,14 @@ public final class ShardMemory {
         evictExcess();
         pinnedChunks.addLast(chunk);
         return chunk;
+    }
+
+    /** Passes the ownership of a chunk that has left its tail, and has only that tail's pin, to the caller. */
+    Chunk detachChunk(TailChunk chunk) {
+        checkState(chunk.pinCount == 1, "Detached chunk is in use: pinCount=%s", chunk.pinCount);
+        pinnedChunks.removeChunk(chunk);
+        budget.addPinnedBytes(-chunk.chunk.getCapacityBytes());
+        return chunk.chunk;
     }
 
     /** Releases a chunk that left its tail, now or when its last pin ends. */

@@ -10,8 +10,8 @@ public final class TailChunk {
     final Chunk chunk;
     final LogTail tail;
 
-    /** The number of bytes that the tail received before this chunk. */
-    final long logicalPosition;
+    /** The number of bytes that the tail received before this chunk, without dropped ones. */
+    long logicalPosition;
 
     int pinCount = 1;
     boolean inTail = true;

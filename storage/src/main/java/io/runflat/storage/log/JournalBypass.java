@@ -1,0 +1,161 @@
+package io.runflat.storage.log;
+
+import io.runflat.storage.LogConfig;
+import io.runflat.common.CodeProbes;
+import io.runflat.storage.OffsetRange;
+import io.runflat.storage.PartitionLog;
+import io.runflat.storage.WalBypass;
+import io.runflat.storage.io.DirectoryIoStatus;
+import io.runflat.storage.memory.Chunk;
+import io.runflat.storage.memory.LogTail;
+import io.runflat.storage.segment.Extent;
+import java.util.function.Consumer;
+
+/** The {@link WalBypass} of one log. Owned by the shard's event loop. */
+final class JournalBypass implements WalBypass {
+    private static final long INACTIVE = Long.MAX_VALUE;
+
+    /** The part of the open log that a bypass needs. */
+    interface Owner {
+        boolean isClosed();
+
+        LogConfig getConfig();
+
+        long getMaxSegmentBytes();
+
+        void notifyListener(Consumer<PartitionLog.Listener> notification);
+    }
+
+    private final Owner log;
+    private final ShardResources shard;
+    private final LogJournal journal;
+    private final LogState state;
+    private final LogTail tail;
+    private Consumer<Chunk> dropListener = Chunk::releaseBuffer;
+    private long startOffset = INACTIVE;
+    private boolean dropsAllowed;
+
+    /** The size of the batches that were dropped since the last skip in the journal. */
+    private long droppedBytes;
+
+    /** When the hole that the next drop may extend was started. */
+    private long holeStartMs;
+
+    JournalBypass(Owner log, ShardResources shard, LogState state, LogJournal journal) {
+        this.log = log;
+        this.shard = shard;
+        this.journal = journal;
+        this.state = state;
+        this.tail = state.tail;
+    }
+
+    /** {@code listener} takes ownership of each dropped chunk. */
+    void setDropListener(Consumer<Chunk> listener) {
+        dropListener = listener;
+    }
+
+    @Override
+    public boolean isActive() {
+        return startOffset != INACTIVE;
+    }
+
+    @Override
+    public boolean hasCapacity(int sizeBytes) {
+        DirectoryIoStatus status = shard.services.context().status();
+        return !status.isFull()
+                && !status.isStopped()
+                && shard.memory.getBudget().hasReserveCapacity(sizeBytes);
+    }
+
+    @Override
+    public void startBypass() {
+        if (!isActive() && !log.isClosed()) {
+            CodeProbes.recordHit("storage.wal_bypassed");
+            startOffset = tail.getEndOffset();
+            suspendJournal();
+        }
+    }
+
+    @Override
+    public void allowDrops() {
+        dropsAllowed = isActive();
+        dropCommittedChunks();
+    }
+
+    @Override
+    public void endBypass() {
+        if (isActive()) {
+            resumeJournal();
+            startOffset = INACTIVE;
+            dropsAllowed = false;
+            shard.loop.execute(() -> log.notifyListener(PartitionLog.Listener::onBypassEnded));
+        }
+    }
+
+    /** Makes the journal describe the whole log, so that another entry or an image can follow. The bypass continues. */
+    void updateJournal() {
+        if (isActive()) {
+            resumeJournal();
+            suspendJournal();
+        }
+    }
+
+    /** Returns whether {@code extent} is a hole of this bypass, whose size is exact. */
+    boolean hasDropped(Extent extent) {
+        return !extent.isHeld() && extent.startOffset() >= startOffset && extent.coversSegment();
+    }
+
+    /** The chunk that receives the appends stays until it is full. */
+    void dropCommittedChunks() {
+        if (!dropsAllowed || log.isClosed()) {
+            return;
+        }
+        for (Chunk chunk = tail.dropCommittedChunk(); chunk != null; chunk = tail.dropCommittedChunk()) {
+            CodeProbes.recordHit("storage.bypassed_chunk_dropped");
+            addHole(chunk);
+            droppedBytes += chunk.getSizeBytes();
+            dropListener.accept(chunk);
+        }
+    }
+
+    /** Retention deletes whole extents, so a hole ends where a segment would. */
+    private void addHole(Chunk chunk) {
+        long nowMs = shard.getTickTimeMs();
+        Extent previous = droppedBytes == 0 ? null : state.extents.findExtent(chunk.getBaseOffset() - 1);
+        if (previous != null
+                && previous.getSizeBytes() + chunk.getSizeBytes() <= log.getMaxSegmentBytes()
+                && nowMs - holeStartMs < log.getConfig().segmentMs()) {
+            state.extents.extendHole(previous, chunk.getEndOffset(), chunk.getSizeBytes());
+        } else {
+            holeStartMs = nowMs;
+            state.addHole(
+                    new OffsetRange(chunk.getBaseOffset(), chunk.getEndOffset()), chunk.getSizeBytes(), Long.MAX_VALUE);
+        }
+    }
+
+    private void suspendJournal() {
+        tail.startUnjournaledChunks();
+        journal.suspendEntries();
+    }
+
+    /**
+     * The producer history is known only at the committed offset, so the skip must end there. That also leaves only
+     * uncommitted batches to wait for a disk that may still be stalled.
+     */
+    private void resumeJournal() {
+        if (log.isClosed()) {
+            return;
+        }
+        if (dropsAllowed) {
+            tail.splitAtCommittedOffset();
+            dropCommittedChunks();
+        }
+        if (droppedBytes > 0) {
+            CodeProbes.recordHit("storage.bypass_journaled_as_skip");
+            journal.logDroppedBatches(
+                    state.createSnapshot(tail.getCommittedOffset(), shard.getTickTimeMs()), droppedBytes);
+            droppedBytes = 0;
+        }
+        journal.resumeEntries(tail.endUnjournaledChunks());
+    }
+}
