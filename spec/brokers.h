@@ -7,8 +7,10 @@
 #define CAN_PROPOSE(broker) \
     (IS_LEADER(broker) && HAS(up_to_date, broker) && proposal == 0 && PENDING_REPLICAS(broker) == 0)
 
-#ifdef NO_SYNC
+#if defined(NO_SYNC)
 #define DURABLE_PREFIX log[self]
+#elif defined(NO_BYPASS_POSITION)
+#define DURABLE_PREFIX (IS_BYPASSING && disk[self] == JOURNALED_LOG -> log[self] : log[self] & disk[self])
 #else
 #define DURABLE_PREFIX (log[self] & disk[self])
 #endif
@@ -49,6 +51,12 @@
 #define COUNTED_REPLICAS(broker) (TARGETS_IN_ISR(broker) -> TARGET_ISR(broker) : image[broker].isr)
 #endif
 
+#ifdef NO_BYPASS_INCOMPLETENESS
+#define IS_COMPLETE (absent[self] == 0)
+#else
+#define IS_COMPLETE (absent[self] == 0 && !IS_BYPASSING)
+#endif
+
 /* A report arrives at once. The leader may act on it arbitrarily late, even after the follower has restarted. */
 inline report_progress() {
     if
@@ -57,7 +65,7 @@ inline report_progress() {
         durable[PAIR(OWN_LEADER, self)] = (CONTAINS(DURABLE_PREFIX, MARKER(OWN_EPOCH)) -> DURABLE_PREFIX : 0);
 #ifdef TAIL_JOIN
         complete_reports[OWN_LEADER] = complete_reports[OWN_LEADER] & ~BIT(self) |
-            (durable[PAIR(OWN_LEADER, self)] != 0 && absent[self] == 0 -> BIT(self) : 0);
+            (durable[PAIR(OWN_LEADER, self)] != 0 && IS_COMPLETE -> BIT(self) : 0);
 #endif
         if
         :: !IS_LEADER(self) && HAS(up_to_date, self) -> current_reports = current_reports | BIT(self)
@@ -78,6 +86,7 @@ inline forget_follower(follower) {
 }
 
 inline stop_role() {
+    end_bypass();
     subscribed = subscribed & ~BIT(self);
     FOR_EACH_BROKER(j) { forget_follower(j) }
 }
@@ -238,6 +247,7 @@ inline backfill_record(record) {
     d_step {
         (absent[self] & record & (HELD(0) | HELD(1) | HELD(2) | HELD(BROKER_COUNT - 1))) != 0 ->
         printf("broker %d backfills record %d\n", self, record);
+        update_journal();
         absent[self] = absent[self] & ~record;
         disk_absent[self] = disk_absent[self] & ~record;
         report_progress()
@@ -283,10 +293,10 @@ end:
 
     /* A stalled or failed disk never takes this step. */
     :: d_step {
-        disk[self] != log[self] ->
-        disk[self] = log[self];
-        disk_absent[self] = absent[self];
-        printf("broker %d syncs log %d\n", self, log[self]);
+        disk[self] != JOURNALED_LOG ->
+        disk[self] = JOURNALED_LOG;
+        disk_absent[self] = absent[self] & disk[self];
+        printf("broker %d syncs log %d\n", self, disk[self]);
         report_progress()
     }
 
@@ -322,11 +332,12 @@ end:
     :: backfill_record(RECORD(0))
     :: backfill_record(RECORD(1))
     :: backfill_record(RECORD(2))
+    BYPASS_STEPS
 
-    /* The leader proposes to flag this member as complete. Only a repair depends on the flag. */
+    /* The leader proposes to flag this member as complete. Only a repair and a bypass depend on the flag. */
     :: d_step {
         !IS_RECOVERING && CAN_PROPOSE(metadata.leader) &&
-            HAS(metadata.isr & unrepaired & ~complete & complete_reports[metadata.leader], self) ->
+            HAS(metadata.isr & (unrepaired | BYPASS_CANDIDATES) & ~complete & complete_reports[metadata.leader], self) ->
         proposal = MARK_COMPLETE;
         proposed_replica = BIT(self)
     }

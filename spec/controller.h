@@ -208,6 +208,7 @@ inline accept_proposal() {
     :: proposal == MARK_COMPLETE ->
         complete = complete | proposed_replica;
         unrepaired = unrepaired & ~proposed_replica
+    :: proposal == MARK_INCOMPLETE -> complete = complete & ~proposed_replica
     :: proposal == RELEASE ->
         /* Releasing an original promotes its substitute. */
         original_replicas = (CONTAINS(original_replicas, proposed_replica) ->

@@ -2,6 +2,7 @@
 
 #include "state.h"
 #include "controller.h"
+#include "bypass.h"
 #include "brokers.h"
 
 #ifdef NO_INCOMPLETE_WINNER

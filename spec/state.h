@@ -37,6 +37,9 @@
 #else
 #define IS_QUORUM_COMMIT true
 #endif
+#ifndef MAX_BYPASSES
+#define MAX_BYPASSES 1 /* With WAL_BYPASS. */
+#endif
 
 #include "logs.h"
 
@@ -93,7 +96,7 @@ byte up_to_date;      /* The brokers that have applied the current partition epo
 byte current_reports; /* The followers whose last report has the current partition epoch and broker epoch. */
 
 /* The proposal in the network, until an epoch in it is outdated. It may be delivered at any time, or never. */
-mtype = { ADMIT, COMPLETE_REASSIGNMENT, CONFIRM_K, MARK_COMPLETE, RELEASE, HANDOVER };
+mtype = { ADMIT, COMPLETE_REASSIGNMENT, CONFIRM_K, MARK_COMPLETE, MARK_INCOMPLETE, RELEASE, HANDOVER };
 mtype proposal;
 byte proposed_isr;
 byte proposed_replica; /* As a set: the replica to flag as complete, to release, or to elect. */

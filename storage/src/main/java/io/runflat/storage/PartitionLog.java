@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * inline.
  *
  * <p>Invariant: {@code startOffset <= committedOffset <= endOffset}. A mutation is visible at once and reaches the WAL
- * in call order, unless it is an append during a {@link WalBypass}. After a crash, the log is in a state no older than the one last reported durable, except that the
- * committed and start offsets may be lower. Data at or above the committed offset is always in memory.
+ * in call order, unless it is an append during a {@link WalBypass}. After a crash, the log is in a state no older than
+ * the one last reported durable, except that the committed and start offsets may be lower. Data at or above the
+ * committed offset is always in memory.
  */
 public interface PartitionLog {
     interface Listener {

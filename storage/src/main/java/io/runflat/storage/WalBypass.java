@@ -2,8 +2,8 @@ package io.runflat.storage;
 
 /**
  * Lets a leader append without its disk. The batches stay out of the WAL, so the durable position does not advance and
- * only other replicas commit them. Once committed, they can be dropped from memory, and become an absent range. Owned by
- * the shard's event loop.
+ * only other replicas commit them. Once committed, they can be dropped from memory, and become an absent range. Owned
+ * by the shard's event loop.
  *
  * <p>Before any other mutation, and for a checkpoint, the log journals what it has bypassed: a skip for the dropped
  * batches, and then the others. A marker, a truncation, a snapshot or a lost range also ends the bypass.

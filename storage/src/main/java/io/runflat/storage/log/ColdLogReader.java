@@ -47,8 +47,8 @@ final class ColdLogReader {
 
     /** Takes ownership of a chunk that the tail has dropped, so that consumers near the log end still find it. */
     void addDroppedChunk(Chunk chunk) {
-        Window window = new Window(
-                this::removeWindow, chunk, SegmentQuery.UNKNOWN_POSITION, log.state.tail.getEndPosition());
+        Window window =
+                new Window(this::removeWindow, chunk, SegmentQuery.UNKNOWN_POSITION, log.state.tail.getEndPosition());
         addWindow(window);
         // It must not displace a window that a reader waits for.
         cache.recordUse(window, true);

@@ -2,9 +2,9 @@ package io.runflat.storage.log;
 
 import static io.runflat.common.Checks.checkState;
 
-import io.runflat.storage.OffsetRange;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.PartitionId;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.segment.Extent;
 import io.runflat.storage.segment.IndexEntry;
 import io.runflat.storage.segment.Replacement;

@@ -1,7 +1,7 @@
 package io.runflat.storage.log;
 
-import io.runflat.storage.LogConfig;
 import io.runflat.common.CodeProbes;
+import io.runflat.storage.LogConfig;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.WalBypass;

@@ -2,12 +2,12 @@ package io.runflat.storage.log;
 
 import static io.runflat.common.Checks.checkState;
 
-import io.runflat.storage.file.FormatVersion;
-import io.runflat.storage.SnapshotPiece;
-import io.runflat.storage.LogSnapshot;
-import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.runflat.common.LogPosition;
+import io.runflat.storage.LogSnapshot;
+import io.runflat.storage.SnapshotPiece;
+import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.memory.ShardMemory;
 import io.runflat.storage.memory.TailChunk;
 import io.runflat.storage.wal.BatchLocation;

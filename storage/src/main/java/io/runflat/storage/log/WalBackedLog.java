@@ -2,7 +2,6 @@ package io.runflat.storage.log;
 
 import static io.runflat.common.Checks.checkState;
 
-import io.runflat.storage.WalBypass;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.BatchSink;
@@ -24,6 +23,7 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.ReadStatus;
 import io.runflat.storage.SnapshotPiece;
+import io.runflat.storage.WalBypass;
 import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.history.HistoryBuilder;
 import io.runflat.storage.memory.Chunk;

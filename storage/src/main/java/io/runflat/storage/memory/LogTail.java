@@ -1,7 +1,7 @@
 package io.runflat.storage.memory;
 
-import io.runflat.common.RecordBatches;
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.RecordBatches;
 import io.runflat.storage.StorageConfig;
 import java.util.ArrayList;
 import java.util.List;
