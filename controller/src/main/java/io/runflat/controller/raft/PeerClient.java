@@ -1,16 +1,13 @@
 package io.runflat.controller.raft;
 
-import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
-import io.runflat.common.ScheduledTask;
 import io.runflat.control.log.LogSummary;
 import io.runflat.controller.raft.PeerProtocol.Lane;
 import io.runflat.controller.raft.PeerProtocol.Method;
 import io.runflat.controller.raft.PeerProtocol.Request;
 import io.runflat.controller.raft.PeerProtocol.Response;
 import io.runflat.metadata.ClusterVersion;
-import io.runflat.transport.Connection;
-import io.runflat.transport.ConnectionListener;
+import io.runflat.transport.RpcClient;
 import io.runflat.transport.Transport;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -34,13 +31,11 @@ final class PeerClient {
 
     private record Route(int peerId, Lane lane) {}
 
-    private record PendingCall(CompletableFuture<byte[]> result, ScheduledTask timeout) {}
-
     private final QuorumConfig config;
     private final Transport transport;
     private final EventLoop loop;
     private final Supplier<@Nullable LogSummary> summarySupplier;
-    private final Map<Route, PeerConnection> connections = new HashMap<>();
+    private final Map<Route, RpcClient<Request, Response>> connections = new HashMap<>();
     private final Map<Integer, Integer> clusterVersionsByPeerId = new ConcurrentHashMap<>();
     private long nextCallId;
     private boolean closed;
@@ -62,11 +57,7 @@ final class PeerClient {
             if (closed) {
                 result.completeExceptionally(new IOException("The member is closed"));
             } else {
-                connections
-                        .computeIfAbsent(new Route(peerId, method.getLane()), PeerConnection::new)
-                        .sendRequest(
-                                new Request(nextCallId++, config.getIdentity(), peerId, method, payload, summary),
-                                result);
+                sendOnLane(new Request(nextCallId++, config.getIdentity(), peerId, method, payload, summary), result);
             }
         });
         return result;
@@ -99,61 +90,33 @@ final class PeerClient {
     void close() {
         loop.execute(() -> {
             closed = true;
-            List.copyOf(connections.values()).forEach(connection -> connection.failCalls("the member is closed"));
+            List.copyOf(connections.values()).forEach(RpcClient::close);
         });
     }
 
-    private final class PeerConnection implements ConnectionListener {
-        private final Route route;
-        private final Connection connection;
-        private final Map<Long, PendingCall> pendingCalls = new HashMap<>();
-
-        PeerConnection(Route route) {
-            this.route = route;
-            connection = transport.connect(
-                    Objects.requireNonNull(config.voters().get(route.peerId())), PeerProtocol.SERVICE_NAME, loop, this);
-        }
-
-        void sendRequest(Request request, CompletableFuture<byte[]> result) {
-            long timeoutMs = BASE_TIMEOUT_MS + request.payload().length / MIN_BYTES_PER_MS;
-            ScheduledTask timeout = loop.scheduleMs(timeoutMs, () -> failCalls("no response in " + timeoutMs + " ms"));
-            pendingCalls.put(request.callId(), new PendingCall(result, timeout));
-            ByteBuf message = connection.allocateMessage(request.payload().length + 256);
-            PeerProtocol.REQUEST_CODEC.encode(request, message);
-            connection.send(message);
-        }
-
-        @Override
-        public void onMessage(ByteBuf message) {
-            clusterVersionsByPeerId.put(route.peerId(), connection.getAcceptorClusterVersion());
-            Response response = PeerProtocol.RESPONSE_CODEC.decode(message);
-            PendingCall call = pendingCalls.remove(response.callId());
-            if (call == null) {
-                failCalls("response to unknown call " + response.callId());
-            } else if (response.error() != null) {
-                failCall(call, response.error());
-            } else {
-                call.timeout().cancel();
-                call.result().complete(response.payload());
+    private void sendOnLane(Request request, CompletableFuture<byte[]> result) {
+        int peerId = request.targetNodeId();
+        RpcClient<Request, Response> client = connections.compute(
+                new Route(peerId, request.method().getLane()),
+                (_, existing) -> existing == null || existing.isClosed() ? connectToPeer(peerId) : existing);
+        client.sendRequest(request, BASE_TIMEOUT_MS + request.payload().length / MIN_BYTES_PER_MS, response -> {
+            if (response.callId() != PeerProtocol.NO_CALL_ID) {
+                clusterVersionsByPeerId.put(peerId, client.getAcceptorClusterVersion());
             }
-        }
+            if (response.error() == null) {
+                result.complete(response.payload());
+            } else {
+                result.completeExceptionally(new IOException("Controller " + peerId + ": " + response.error()));
+            }
+        });
+    }
 
-        @Override
-        public void onClosed(CloseCause cause) {
-            failCalls("connection closed: " + cause);
-        }
-
-        /** Also closes the connection, so that the next request does not queue behind a retransmission. */
-        void failCalls(String reason) {
-            connections.remove(route, this);
-            connection.close();
-            pendingCalls.values().forEach(call -> failCall(call, reason));
-            pendingCalls.clear();
-        }
-
-        private void failCall(PendingCall call, String reason) {
-            call.timeout().cancel();
-            call.result().completeExceptionally(new IOException("Controller " + route.peerId() + ": " + reason));
-        }
+    private RpcClient<Request, Response> connectToPeer(int peerId) {
+        return new RpcClient<>(
+                transport,
+                Objects.requireNonNull(config.voters().get(peerId)),
+                PeerProtocol.SERVICE_NAME,
+                loop,
+                PeerProtocol.PROTOCOL);
     }
 }

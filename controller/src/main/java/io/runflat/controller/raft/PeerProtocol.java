@@ -1,16 +1,42 @@
 package io.runflat.controller.raft;
 
+import io.netty.buffer.ByteBuf;
 import io.runflat.common.WireTag;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.control.log.LogSummary;
+import io.runflat.transport.RpcProtocol;
 import org.jspecify.annotations.Nullable;
 
 /** The messages between members. A payload is a Ratis protobuf message or an encoded {@link MemberStatus}. */
 final class PeerProtocol {
     static final String SERVICE_NAME = "raft";
+    static final long NO_CALL_ID = -1;
     static final MessageCodec<Request> REQUEST_CODEC = MessageCodec.create(Request.class);
     static final MessageCodec<Response> RESPONSE_CODEC = MessageCodec.create(Response.class);
     static final MessageCodec<MemberStatus> STATUS_CODEC = MessageCodec.create(MemberStatus.class);
+
+    /** A request without a response yields {@link #NO_CALL_ID}. */
+    static final RpcProtocol<Request, Response> PROTOCOL = new RpcProtocol<>() {
+        @Override
+        public void writeRequest(Request request, ByteBuf message) {
+            REQUEST_CODEC.encode(request, message);
+        }
+
+        @Override
+        public Response readResponse(ByteBuf message, Request oldestRequest) {
+            return RESPONSE_CODEC.decode(message);
+        }
+
+        @Override
+        public Response createFailure(Request request, String reason) {
+            return new Response(NO_CALL_ID, reason, new byte[0]);
+        }
+
+        @Override
+        public boolean isResponseTo(Request request, Response response) {
+            return request.callId() == response.callId();
+        }
+    };
 
     /** Each lane has its own connection and handler thread, so a slow request delays only its own lane. */
     enum Lane {

@@ -1,15 +1,10 @@
 package io.runflat.groups.listing;
 
-import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
-import io.runflat.control.protocol.ControllerServices;
-import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.listing.ListingQuery.Response;
 import io.runflat.metadata.BrokerInfo;
-import io.runflat.transport.Connection;
-import io.runflat.transport.ConnectionListener;
+import io.runflat.transport.RpcClient;
 import io.runflat.transport.Transport;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -41,57 +36,37 @@ final class ListingClient {
             return;
         }
         PeerConnection peer = connectionsByBroker.get(broker.id());
-        if (peer != null && peer.brokerEpoch != broker.epoch()) {
-            peer.close();
+        if (peer == null
+                || peer.brokerEpoch() != broker.epoch()
+                || peer.client().isClosed()) {
+            if (peer != null) {
+                peer.client().close();
+            }
+            peer = new PeerConnection(
+                    broker.epoch(),
+                    new RpcClient<>(
+                            transport,
+                            broker.internalEndpoint(),
+                            ListingQuery.SERVICE_NAME,
+                            loop,
+                            ListingQuery.PROTOCOL));
+            connectionsByBroker.put(broker.id(), peer);
         }
-        peer = connectionsByBroker.computeIfAbsent(broker.id(), _ -> new PeerConnection(broker));
-        peer.callbacksByQuery.put(query.queryId(), callback);
-        ControllerServices.sendMessage(peer.connection, ListingQuery.CODEC, query);
+        peer.client()
+                .sendRequest(query, RpcClient.NO_TIMEOUT, response -> loop.execute(() -> callback.accept(response)));
     }
 
     /** Closes each connection with a pending query, because its peer may have failed without a reset. */
     void closeUnresponsiveConnections() {
-        List.copyOf(connectionsByBroker.values()).stream()
-                .filter(peer -> !peer.callbacksByQuery.isEmpty())
-                .forEach(PeerConnection::close);
+        connectionsByBroker.values().stream()
+                .map(PeerConnection::client)
+                .filter(RpcClient::hasOpenRequests)
+                .forEach(RpcClient::close);
     }
 
     void close() {
-        List.copyOf(connectionsByBroker.values()).forEach(PeerConnection::close);
+        connectionsByBroker.values().forEach(peer -> peer.client().close());
     }
 
-    private final class PeerConnection implements ConnectionListener {
-        private final int peerId;
-        private final long brokerEpoch;
-        private final Connection connection;
-        private final Map<Long, Consumer<Response>> callbacksByQuery = new TreeMap<>();
-
-        PeerConnection(BrokerInfo broker) {
-            this.peerId = broker.id();
-            this.brokerEpoch = broker.epoch();
-            this.connection = transport.connect(broker.internalEndpoint(), ListingQuery.SERVICE_NAME, loop, this);
-        }
-
-        @Override
-        public void onMessage(ByteBuf message) {
-            Response response = Response.CODEC.decode(message);
-            Consumer<Response> callback = callbacksByQuery.remove(response.queryId());
-            if (callback != null) {
-                callback.accept(response);
-            }
-        }
-
-        @Override
-        public void onClosed(CloseCause cause) {
-            close();
-        }
-
-        void close() {
-            connection.close();
-            connectionsByBroker.remove(peerId, this);
-            callbacksByQuery.forEach((queryId, callback) -> loop.execute(() ->
-                    callback.accept(Response.createFailure(queryId, CoordinatorError.COORDINATOR_NOT_AVAILABLE))));
-            callbacksByQuery.clear();
-        }
-    }
+    private record PeerConnection(long brokerEpoch, RpcClient<ListingQuery, Response> client) {}
 }

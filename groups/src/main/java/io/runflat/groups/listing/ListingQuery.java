@@ -1,9 +1,11 @@
 package io.runflat.groups.listing;
 
+import io.netty.buffer.ByteBuf;
 import io.runflat.common.PartitionId;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.model.GroupListing;
+import io.runflat.transport.RpcProtocol;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,28 @@ record ListingQuery(
         @Nullable Integer relayTargetId) {
     static final String SERVICE_NAME = "group-listings";
     static final MessageCodec<ListingQuery> CODEC = MessageCodec.create(ListingQuery.class);
+
+    static final RpcProtocol<ListingQuery, Response> PROTOCOL = new RpcProtocol<>() {
+        @Override
+        public void writeRequest(ListingQuery request, ByteBuf message) {
+            CODEC.encode(request, message);
+        }
+
+        @Override
+        public Response readResponse(ByteBuf message, ListingQuery oldestRequest) {
+            return Response.CODEC.decode(message);
+        }
+
+        @Override
+        public Response createFailure(ListingQuery request, String reason) {
+            return Response.createFailure(request.queryId(), CoordinatorError.COORDINATOR_NOT_AVAILABLE);
+        }
+
+        @Override
+        public boolean isResponseTo(ListingQuery request, Response response) {
+            return request.queryId() == response.queryId();
+        }
+    };
 
     /**
      * @param omittedClients the client ID hashes of open connections whose latest listing lacks the partition

@@ -1,6 +1,7 @@
 package io.runflat.groups.logstart;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.ClusterImage;
@@ -10,6 +11,7 @@ import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
 import io.runflat.transport.ConnectionListener;
+import io.runflat.transport.RpcClient;
 import io.runflat.transport.Transport;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -21,6 +23,8 @@ import java.util.function.Consumer;
 
 /** Finds the log start of any partition of the cluster. Thread-safe. Callbacks run on the first shard's loop. */
 public final class LogStartLookup {
+    private static final long TIMEOUT_MS = 2_000;
+
     private final int brokerId;
     private final Shards shards;
     private final Transport transport;
@@ -73,12 +77,13 @@ public final class LogStartLookup {
             if (leaderId == brokerId) {
                 readLocalOffsets(ids, collector::addResult);
             } else {
-                new LogStartCall(
-                                Objects.requireNonNull(image.brokers().get(leaderId)),
-                                transport,
-                                loop,
-                                collector::addResult)
-                        .sendQuery(new LogStartQuery(ids));
+                Endpoint endpoint =
+                        Objects.requireNonNull(image.brokers().get(leaderId)).internalEndpoint();
+                new RpcClient<>(transport, endpoint, LogStartQuery.SERVICE_NAME, loop, LogStartQuery.PROTOCOL)
+                        .sendLastRequest(
+                                new LogStartQuery(ids),
+                                TIMEOUT_MS,
+                                response -> collector.addResult(response.startOffsets()));
             }
         });
     }

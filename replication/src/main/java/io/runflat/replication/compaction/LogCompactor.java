@@ -6,6 +6,7 @@ import io.runflat.replication.protocol.ExpiryRequest;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.LogRanges;
+import io.runflat.transport.RpcClient;
 import io.runflat.transport.Transport;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * shard's event loop.
  */
 final class LogCompactor {
+    private static final long QUERY_TIMEOUT_MS = 2_000;
     private static final long MIN_BACKOFF_MS = 1_000;
     private static final long MAX_BACKOFF_MS = 30_000;
 
@@ -155,7 +157,10 @@ final class LogCompactor {
         List<Long> offsets = new ArrayList<>();
         for (BrokerInfo peer : peers) {
             ExpiryRequest request = new ExpiryRequest(replica.getId(), expiredOffset);
-            var _ = new ExpiryQuery(transport, shard.getLoop(), peer, request, offset -> {
+            String serviceName = ExpiryRequest.getServiceName(replica.getId().getShardIndex(peer.shardCount()));
+            var client = new RpcClient<>(
+                    transport, peer.internalEndpoint(), serviceName, shard.getLoop(), ExpiryRequest.PROTOCOL);
+            client.sendLastRequest(request, QUERY_TIMEOUT_MS, offset -> {
                 offsets.add(offset);
                 if (offsets.size() == peers.size()) {
                     completeQuery(

@@ -39,7 +39,6 @@ public record RangeRequest(PartitionId partitionId, long offset, long endOffset,
         }
     }
 
-    public static final int MAX_SIZE = Fields.PARTITION_ID_SIZE + 3 * Long.BYTES + Byte.BYTES;
     public static final long NO_ANCHOR = -1;
 
     private static final EnumTags<Purpose> PURPOSE_TAGS = new EnumTags<>(Purpose.class);

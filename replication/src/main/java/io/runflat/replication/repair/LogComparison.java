@@ -14,6 +14,7 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RangeData;
 import io.runflat.storage.RangeEncoding;
 import io.runflat.storage.WorkClass;
+import io.runflat.transport.RpcClient;
 import io.runflat.transport.Transport;
 
 /**
@@ -32,8 +33,7 @@ public final class LogComparison {
 
     private final ReplicaState replica;
     private final PartitionLog log;
-    private final int leaderId;
-    private final RangeClient client;
+    private final RpcClient<RangeRequest, RangeResponse> client;
     private final OffsetRange range;
     private final Listener listener;
     private boolean closed;
@@ -42,9 +42,7 @@ public final class LogComparison {
             ReplicaState replica, BrokerInfo leader, Transport transport, OffsetRange range, Listener listener) {
         this.replica = replica;
         this.log = replica.getLog();
-        this.leaderId = leader.id();
-        this.client =
-                new RangeClient(leader, replica.getId(), replica.getShard().getLoop(), transport);
+        this.client = RangePeers.connectToPeer(replica, leader, transport);
         this.range = range;
         this.listener = listener;
     }
@@ -83,7 +81,7 @@ public final class LogComparison {
         switch (data) {
             case RangeData.Missing missing -> compareFrom(missing.endOffset());
             case RangeData.Unavailable _ -> reportMatch(offset);
-            case RangeData.Records _ when !client.isConnectedTo(leaderId) -> reportMatch(offset);
+            case RangeData.Records _ when client.isClosed() -> reportMatch(offset);
             case RangeData.Records records -> {
                 ByteBuf batches = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(records.data()));
                 RangeRequest request = new RangeRequest(

@@ -1,5 +1,6 @@
 package io.runflat.replication.repair;
 
+import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.PartitionInfo;
@@ -8,6 +9,8 @@ import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.replication.protocol.RangeResponse;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
+import io.runflat.transport.RpcClient;
+import io.runflat.transport.RpcProtocol;
 import io.runflat.transport.Transport;
 import java.util.Comparator;
 import java.util.List;
@@ -17,10 +20,27 @@ import org.jspecify.annotations.Nullable;
 
 /** The other replicas of one partition, and a connection to the one that was asked last. */
 final class RangePeers {
+    private static final RpcProtocol<RangeRequest, RangeResponse> PROTOCOL = new RpcProtocol<>() {
+        @Override
+        public void writeRequest(RangeRequest request, ByteBuf message) {
+            request.writeTo(message);
+        }
+
+        @Override
+        public RangeResponse readResponse(ByteBuf message, RangeRequest oldestRequest) {
+            return RangeResponse.readFrom(message, oldestRequest);
+        }
+
+        @Override
+        public RangeResponse createFailure(RangeRequest request, String reason) {
+            return RangeResponse.createUnavailable(request.offset());
+        }
+    };
+
     private final ReplicaState replica;
     private final Transport transport;
     private final long timeoutMs;
-    private @Nullable RangeClient client;
+    private @Nullable RpcClient<RangeRequest, RangeResponse> client;
     private @Nullable BrokerInfo connectedPeer;
     private boolean wasImpaired;
 
@@ -44,7 +64,7 @@ final class RangePeers {
                 .filter(peer -> !peer.fenced())
                 .sorted(Comparator.comparing((BrokerInfo peer) -> !replica.isPeerAdmitted(peer.id()))
                         .thenComparing(peer -> isImpaired(peer.id()))
-                        .thenComparing(peer -> client == null || !client.isConnectedTo(peer.id()))
+                        .thenComparing(peer -> !isConnectedTo(peer.id()))
                         .thenComparing(peer -> !info.isComplete(peer.id()))
                         .thenComparing(peer -> !info.isr().contains(peer.id()))
                         .thenComparing(peer -> peer.hasDamagedReplica(replica.getId()))
@@ -96,12 +116,27 @@ final class RangePeers {
         }
     }
 
+    static RpcClient<RangeRequest, RangeResponse> connectToPeer(
+            ReplicaState replica, BrokerInfo peer, Transport transport) {
+        String serviceName = RangeRequest.getServiceName(replica.getId().getShardIndex(peer.shardCount()));
+        return new RpcClient<>(
+                transport,
+                peer.internalEndpoint(),
+                serviceName,
+                replica.getShard().getLoop(),
+                PROTOCOL);
+    }
+
+    private boolean isConnectedTo(int peerId) {
+        return client != null && !client.isClosed() && connectedPeer != null && connectedPeer.id() == peerId;
+    }
+
+    /** At most one request may be open. A failure yields an unavailable response, which is valid only in the call. */
     void sendRequest(BrokerInfo peer, RangeRequest request, Consumer<RangeResponse> handler) {
-        RangeClient connected = client;
-        if (connected == null || !connected.isConnectedTo(peer.id())) {
+        RpcClient<RangeRequest, RangeResponse> connected = client;
+        if (connected == null || !isConnectedTo(peer.id())) {
             closeConnection();
-            connected =
-                    new RangeClient(peer, replica.getId(), replica.getShard().getLoop(), transport);
+            connected = connectToPeer(replica, peer, transport);
             client = connected;
             connectedPeer = peer;
             wasImpaired = isImpaired(peer.id());
@@ -111,7 +146,7 @@ final class RangePeers {
 
     /** An open request gets an unavailable response. */
     void closeConnection() {
-        RangeClient previous = client;
+        RpcClient<RangeRequest, RangeResponse> previous = client;
         client = null;
         if (previous != null) {
             previous.close();

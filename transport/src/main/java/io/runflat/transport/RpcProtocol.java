@@ -1,0 +1,24 @@
+package io.runflat.transport;
+
+import io.netty.buffer.ByteBuf;
+
+/** The messages of a service that sends one response of type {@code R} for each request of type {@code Q}. */
+public interface RpcProtocol<Q, R> {
+    void writeRequest(Q request, ByteBuf message);
+
+    /**
+     * The result may refer to {@code message}.
+     *
+     * @param oldestRequest the request that {@code message} responds to, if the service responds in order
+     * @throws io.runflat.common.MalformedDataException which closes the connection
+     */
+    R readResponse(ByteBuf message, Q oldestRequest);
+
+    /** Returns the result of a request without a response. The service may have executed it. */
+    R createFailure(Q request, String reason);
+
+    /** A service that responds out of order compares an ID here. */
+    default boolean isResponseTo(Q request, R response) {
+        return true;
+    }
+}
