@@ -28,12 +28,14 @@ public final class ReplicaChecker {
     private final SimulatedCluster cluster;
     private final HistoryChecker history;
     private final CopyChecker copyChecker;
+    private final ElectionChecker electionChecker;
     private final DeletionChecker deletions;
 
     public ReplicaChecker(SimulatedCluster cluster, HistoryChecker history) {
         this.cluster = cluster;
         this.history = history;
         this.copyChecker = new CopyChecker(cluster);
+        this.electionChecker = new ElectionChecker(cluster);
         this.deletions = new DeletionChecker(history, cluster.getScheduler()::getNowMs);
         cluster.addImageListener(image -> image.topics().values().forEach(topic -> {
             for (int index = 0; index < topic.partitions().size(); index++) {
@@ -76,7 +78,8 @@ public final class ReplicaChecker {
         PartitionInfo info = image.findPartition(partitionId);
         // A log search relies on no recorded replica.
         if (info != null && !losesRecords() && !info.isSearchingLogs()) {
-            checkInSyncReplicas(image, partitionId, info);
+            electionChecker.checkElection(
+                    image, partitionId, info, history.getLog(partitionId).getEndOffset());
             checkIntactReplicas(image, partitionId, info);
             copyChecker.checkCopies(
                     image, partitionId, info, history.getLog(partitionId).getEndOffset());
@@ -126,28 +129,6 @@ public final class ReplicaChecker {
             }
         }
         return false;
-    }
-
-    /**
-     * A regular election may pick any ISR member, so each one that has not restarted must have reached the committed
-     * offset.
-     */
-    private void checkInSyncReplicas(ClusterImage image, PartitionId partitionId, PartitionInfo info) {
-        long committedOffset = history.getLog(partitionId).getEndOffset();
-        for (int brokerId : info.isr()) {
-            SimulatedBroker broker = cluster.getBroker(brokerId);
-            Partition replica = broker.findPartition(partitionId);
-            if (replica != null && !replica.isClosed() && isRegistered(broker, image)) {
-                checkPromise(
-                        replica.getLogEndOffset() >= committedOffset,
-                        "P1: %s is in the ISR of %s with log end offset %d, below the committed offset %d: %s",
-                        broker,
-                        partitionId,
-                        replica.getLogEndOffset(),
-                        committedOffset,
-                        info);
-            }
-        }
     }
 
     /** Returns whether the running process of {@code broker} is the incarnation that {@code image} names. */

@@ -38,5 +38,8 @@ public enum FaultType {
     LOG_TRIM,
     REASSIGNMENT,
     MIN_ISR_CHANGE,
-    PREFERRED_ELECTION
+    PREFERRED_ELECTION,
+    COMMIT_RULE_CHANGE,
+    /** A leader crashes while one ISR member lacks its last records, and perhaps just after the other was removed. */
+    LAGGING_FAILOVER
 }

@@ -53,6 +53,11 @@ final class NetworkFaults {
         return blockLinks(List.of(broker), endpoints.subList(brokers.size(), endpoints.size()), true);
     }
 
+    /** Returns the action that ends the fault. */
+    Runnable separateBrokers(SimulatedBroker first, SimulatedBroker second) {
+        return blockLinks(List.of(first.getEndpoint()), List.of(second.getEndpoint()), true);
+    }
+
     void delayMessages() {
         double probability = random.nextDouble(0.01, 0.3);
         int maxDelayMs = Randomness.drawLogUniform(random, 5, 1_000);
@@ -79,9 +84,12 @@ final class NetworkFaults {
     }
 
     void resetConnections() {
-        Endpoint endpoint = Randomness.pickElement(random, endpoints);
+        resetConnections(Randomness.pickElement(random, endpoints), random.nextBoolean() ? 1 : 0.3);
+    }
+
+    void resetConnections(Endpoint endpoint, double probability) {
         LOG.info("Resetting connections of {}", endpoint);
-        network.resetConnections(endpoint, random.nextBoolean() ? 1 : 0.3);
+        network.resetConnections(endpoint, probability);
     }
 
     /** Returns the action that unblocks the links. */

@@ -25,6 +25,7 @@ public final class SimulatedFaultInjector {
     private final FaultTimer timer;
     private final ProcessFaults processFaults;
     private final NetworkFaults networkFaults;
+    private final FailoverFaults failoverFaults;
     private final ControlRequestFaults requestFaults;
     private final StorageFaults storageFaults;
     private final DataLossFaults dataLossFaults;
@@ -43,6 +44,7 @@ public final class SimulatedFaultInjector {
         this.timer = new FaultTimer(cluster.getScheduler());
         this.processFaults = new ProcessFaults(cluster, timer);
         this.networkFaults = new NetworkFaults(cluster, timer);
+        this.failoverFaults = new FailoverFaults(cluster, timer, networkFaults);
         this.requestFaults = new ControlRequestFaults(cluster, timer);
         this.storageFaults = new StorageFaults(cluster, timer);
         this.dataLossFaults = new DataLossFaults(cluster, convergence, timer);
@@ -182,6 +184,8 @@ public final class SimulatedFaultInjector {
             case REASSIGNMENT -> admin.reassignPartition();
             case MIN_ISR_CHANGE -> admin.changeMinInsyncReplicas();
             case PREFERRED_ELECTION -> admin.electPreferredLeader();
+            case COMMIT_RULE_CHANGE -> admin.changeCommitRule();
+            case LAGGING_FAILOVER -> failoverFaults.crashLeaderOfLaggingFollower();
         }
     }
 }

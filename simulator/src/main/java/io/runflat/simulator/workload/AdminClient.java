@@ -124,13 +124,19 @@ public final class AdminClient extends SimulatedClient {
 
     /** Never below 2, where the promises end. */
     public void changeMinInsyncReplicas() {
-        changeRandomPartition((topic, index) -> {
-            String value = topic.partitions().get(index).minInsyncReplicas() == 2 ? "3" : "2";
-            var change = new AlterTopicConfigsRequest.Change(
-                    "min.insync.replicas", AlterTopicConfigsRequest.Operation.SET, value);
-            return new AlterTopicConfigsRequest(
-                    List.of(new AlterTopicConfigsRequest.Topic(topic.id(), List.of(change), false)), false);
-        });
+        changeRandomPartition((topic, index) -> createSettingChange(
+                topic, "min.insync.replicas", topic.partitions().get(index).minInsyncReplicas() == 2 ? "3" : "2"));
+    }
+
+    public void changeCommitRule() {
+        changeRandomPartition((topic, _) ->
+                createSettingChange(topic, "commit.rule", topic.config().allowsQuorumCommit() ? "all" : "quorum"));
+    }
+
+    private static AlterTopicConfigsRequest createSettingChange(TopicInfo topic, String name, String value) {
+        var change = new AlterTopicConfigsRequest.Change(name, AlterTopicConfigsRequest.Operation.SET, value);
+        return new AlterTopicConfigsRequest(
+                List.of(new AlterTopicConfigsRequest.Topic(topic.id(), List.of(change), false)), false);
     }
 
     private void changeRetention() {
@@ -183,6 +189,7 @@ public final class AdminClient extends SimulatedClient {
 
     private void createTopic(String name) {
         Map<String, String> settings = new TreeMap<>();
+        settings.put("commit.rule", random.nextInt(4) == 0 ? "all" : "quorum");
         settings.put("retention.ms", Long.toString(cluster.getConfig().retentionMs()));
         settings.put("segment.bytes", Integer.toString(Randomness.drawLogUniform(random, 4 << 10, 256 << 10)));
         if (name.equals(KeyValueChecker.TOPIC_NAME)) {
