@@ -20,14 +20,14 @@ final class ConfirmedResponses {
 
     private final Partition partition;
     private final EventLoop loop;
-    private final ReadQueue confirmations;
+    private final LeadershipBarrier barrier;
     private final Set<Reply<?>> heldReplies = new LinkedHashSet<>();
     private boolean checkScheduled;
 
-    ConfirmedResponses(Partition partition, EventLoop loop, ReadQueue confirmations) {
+    ConfirmedResponses(Partition partition, EventLoop loop, LeadershipBarrier barrier) {
         this.partition = partition;
         this.loop = loop;
-        this.confirmations = confirmations;
+        this.barrier = barrier;
     }
 
     /**
@@ -76,7 +76,7 @@ final class ConfirmedResponses {
         void acceptResult(T result) {
             hasResult = true;
             if (!isHeld) {
-                confirmations.addConfirmation(
+                barrier.awaitLeadership(
                         arrivalNanos,
                         error -> callback.accept(error == CoordinatorError.NONE ? result : createFailure.apply(error)));
             } else if (heldReplies.remove(this)) {

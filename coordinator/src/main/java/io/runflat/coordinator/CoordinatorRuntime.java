@@ -56,7 +56,7 @@ public final class CoordinatorRuntime<C, S extends StateMachine<C>, L extends Le
     private final Service<S, L> service;
     private final LogReplayer<C, S> replayer;
     private final LogWriter<C> writer;
-    private final ReadQueue reads;
+    private final LeadershipBarrier barrier;
     private final ConfirmedResponses replies;
     private @Nullable Term<C, L> term;
 
@@ -81,10 +81,8 @@ public final class CoordinatorRuntime<C, S extends StateMachine<C>, L extends Le
         this.service = service;
         this.replayer = new LogReplayer<>(partition, format, service::createStore);
         this.writer = new LogWriter<>(partition, loop, format, config.commitTimeoutMs());
-        this.reads = new ReadQueue(partition, loop, writer, config.commitTimeoutMs());
-        // With a queue of their own, heartbeats do not wait behind a read that waits for a write.
-        this.replies = new ConfirmedResponses(
-                partition, loop, new ReadQueue(partition, loop, writer, config.commitTimeoutMs()));
+        this.barrier = new LeadershipBarrier(partition, loop, config.commitTimeoutMs());
+        this.replies = new ConfirmedResponses(partition, loop, barrier);
     }
 
     public void start() {
@@ -137,17 +135,19 @@ public final class CoordinatorRuntime<C, S extends StateMachine<C>, L extends Le
         }
     }
 
-    /** Runs exactly one of the two arguments. The store reflects every write that was acknowledged before this call. */
+    /**
+     * Runs exactly one of the two arguments. The store reflects every write that started before this call and succeeds.
+     */
     public void readStore(Consumer<S> read, Consumer<CoordinatorError> onFailed) {
-        serveRead(
-                () -> reads.addRead(error -> {
-                    if (error == CoordinatorError.NONE) {
-                        serveRead(() -> read.accept(replayer.getStore()), onFailed);
-                    } else {
-                        onFailed.accept(error);
-                    }
-                }),
-                onFailed);
+        long arrivalNanos = loop.getClock().getMonotonicNanos();
+        Runnable confirmAndRead = () -> barrier.awaitLeadership(arrivalNanos, error -> {
+            if (error == CoordinatorError.NONE) {
+                serveRead(() -> read.accept(replayer.getStore()), onFailed);
+            } else {
+                onFailed.accept(error);
+            }
+        });
+        serveRead(() -> writer.runAfterWrites(confirmAndRead), onFailed);
     }
 
     /** Like {@link #runAsLeader}, for a request that only reads the store. */

@@ -6,7 +6,9 @@ import io.runflat.coordinator.Entry.Change;
 import io.runflat.coordinator.Entry.SnapshotChunk;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 
@@ -19,11 +21,14 @@ import java.util.function.Consumer;
 public final class LogWriter<C> {
     public static final int MAX_CHANGE_BYTES = 4 << 20;
 
+    private record Waiter(long writeCount, Runnable task) {}
+
     private final Partition partition;
     private final EventLoop loop;
     private final EntryFormat<C> format;
     private final int timeoutMs;
     private final SequencedSet<Long> pendingWriteIndexes = new LinkedHashSet<>();
+    private final Queue<Waiter> waiters = new ArrayDeque<>();
     private Consumer<Change<C>> changeListener = _ -> {};
     private long writeCount;
 
@@ -49,13 +54,19 @@ public final class LogWriter<C> {
         });
     }
 
-    /** The number of writes that have started. */
-    long getWriteCount() {
-        return writeCount;
+    /** Runs {@code task} once the writes that have started have all succeeded or failed, inline if they have. */
+    void runAfterWrites(Runnable task) {
+        waiters.add(new Waiter(writeCount, task));
+        runWaiters();
     }
 
-    /** Returns whether the first {@code count} writes have all succeeded or failed. */
-    boolean hasCompletedWrites(long count) {
+    private void runWaiters() {
+        while (!waiters.isEmpty() && hasCompletedWrites(waiters.element().writeCount())) {
+            waiters.remove().task().run();
+        }
+    }
+
+    private boolean hasCompletedWrites(long count) {
         return pendingWriteIndexes.isEmpty() || pendingWriteIndexes.getFirst() >= count;
     }
 
@@ -79,6 +90,7 @@ public final class LogWriter<C> {
                     (error, _) -> loop.execute(() -> {
                         pendingWriteIndexes.remove(writeIndex);
                         callback.accept(toCoordinatorError(error));
+                        runWaiters();
                     }));
         }
         batch.release();
