@@ -12,12 +12,14 @@ import io.runflat.replication.AppendTimes;
 import io.runflat.replication.Confirmation;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
+import io.runflat.replication.ReadBounds;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.ReadStatus;
 import io.runflat.testkit.SimulatedEventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A replica over a list of batches. Tests set its state directly, and a subclass decides how appends commit. */
@@ -100,6 +102,20 @@ public abstract class InMemoryPartition implements Partition {
 
     @Override
     public void awaitConfirmation(long timeNanos, long timeoutMs, Consumer<Confirmation> callback) {
+        awaitCondition(() -> confirmLeadershipAfter(timeNanos), timeoutMs, callback);
+    }
+
+    @Override
+    public boolean confirmHighWatermarkAt(long timeNanos) {
+        return confirmLeadershipAfter(timeNanos);
+    }
+
+    @Override
+    public void awaitHighWatermarkAt(long timeNanos, long timeoutMs, Consumer<Confirmation> callback) {
+        awaitCondition(() -> confirmHighWatermarkAt(timeNanos), timeoutMs, callback);
+    }
+
+    private void awaitCondition(BooleanSupplier isConfirmed, long timeoutMs, Consumer<Confirmation> callback) {
         checkThread();
         int leaderEpoch = getInfo().leaderEpoch();
         ConfirmationPoll.awaitCondition(
@@ -109,12 +125,25 @@ public abstract class InMemoryPartition implements Partition {
                     if (closed || getInfo() == null || getInfo().leaderEpoch() != leaderEpoch) {
                         return Confirmation.ROLE_CHANGED;
                     }
-                    boolean isConfirmed =
-                            isLeader() ? confirmLeadershipAfter(timeNanos) : isFollowerCurrentAt(timeNanos);
-                    return isConfirmed ? Confirmation.CONFIRMED : null;
+                    return isConfirmed.getAsBoolean() ? Confirmation.CONFIRMED : null;
                 },
                 callback);
     }
+
+    @Override
+    public ReadBounds getReadBounds() {
+        return isLeader()
+                ? new ReadBounds(getCommittedLogStartOffset(), epochMarkerCommitted ? highWatermark : UNKNOWN_OFFSET)
+                : new ReadBounds(startOffset, highWatermark);
+    }
+
+    @Override
+    public long getCommittedLogStartOffset() {
+        return startOffset;
+    }
+
+    @Override
+    public void recordLogStartWait() {}
 
     @Override
     public boolean isEpochMarkerCommitted() {

@@ -114,8 +114,8 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     }
 
     @Override
-    public boolean isFollowerCurrentAt(long timeNanos) {
-        return renewsLease;
+    public boolean confirmHighWatermarkAt(long timeNanos) {
+        return isLeader() ? super.confirmHighWatermarkAt(timeNanos) : renewsLease;
     }
 
     @Override

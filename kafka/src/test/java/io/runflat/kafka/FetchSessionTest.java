@@ -30,9 +30,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FetchSessionTest {
-    /** The read itself, and the verification of its result. */
-    private static final int ACCESSES_PER_READ = 2;
-
     private static final int PARTITION_COUNT = 30;
 
     @AutoClose
@@ -57,7 +54,7 @@ class FetchSessionTest {
         assertThat(listPartitions(sendInSession(createFetch(topic, createPosition(7, 1)))))
                 .isEmpty();
 
-        assertThat(countAccesses() - initialAccessCount).isEqualTo(ACCESSES_PER_READ);
+        assertThat(countAccesses() - initialAccessCount).isEqualTo(1);
     }
 
     @Test
@@ -89,8 +86,8 @@ class FetchSessionTest {
                 .hasSize(PARTITION_COUNT)
                 .flatExtracting(TestRequests::listOffsets)
                 .hasSize(1);
-        // An idle partition is accessed once, to confirm its log end.
-        assertThat(countAccesses() - initialAccessCount).isEqualTo(ACCESSES_PER_READ + PARTITION_COUNT - 1);
+        // Besides the read, each partition is accessed once, to confirm its log end.
+        assertThat(countAccesses() - initialAccessCount).isEqualTo(1 + PARTITION_COUNT);
         assertThat(listPartitions(
                         client.callApi(createFetch(topic, createPosition(1, 0)), 11, FetchResponseData.class)))
                 .hasSize(1);

@@ -37,5 +37,8 @@ public final class ClusterVersion {
     /** The metadata keeps each ISR that a forced election has replaced, until it can no longer serve. */
     public static final int REPLACED_ISRS = 4;
 
+    /** A new leader delays its first commit until the high watermark leases of its predecessors have ended. */
+    public static final int HIGH_WATERMARK_LEASE = 4;
+
     private ClusterVersion() {}
 }

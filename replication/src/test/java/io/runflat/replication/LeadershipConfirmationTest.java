@@ -69,7 +69,7 @@ class LeadershipConfirmationTest {
         leader.process.setClockReadNanos(1);
         long timeNanos = follower.process.getMonotonicNanos();
         BooleanSupplier areAllCurrent = () -> IntStream.range(0, partitionCount)
-                        .filter(index -> follower.getPartition(index).isFollowerCurrentAt(timeNanos))
+                        .filter(index -> follower.getPartition(index).confirmHighWatermarkAt(timeNanos))
                         .count()
                 == partitionCount;
         long startEventCount = cluster.scheduler.getEventCount();
@@ -85,6 +85,7 @@ class LeadershipConfirmationTest {
     void responsesCompleteTheBarrierBeforeTheNextTick(int brokerId) {
         cluster.commitValues(1);
         for (int attempt = 0; attempt < 10; attempt++) {
+            cluster.scheduler.runForMs(40);
             List<Confirmation> results = awaitConfirmation(cluster.getBroker(brokerId));
             cluster.scheduler.runForMs(7);
             assertThat(results).containsExactly(Confirmation.CONFIRMED);
@@ -94,6 +95,7 @@ class LeadershipConfirmationTest {
     @Test
     void laterLeaseCompletesTheBarrierOfALeaderWithoutFollowers() {
         cluster.isolate(1);
+        cluster.scheduler.runForMs(40);
         List<Confirmation> results = awaitConfirmation(leader);
         cluster.scheduler.runForMs(105);
         assertThat(results).isEmpty();
@@ -108,6 +110,7 @@ class LeadershipConfirmationTest {
     void barrierOfAReplacedLeaderTimesOutOrEndsWithItsRole() {
         cluster.isolate(1);
         cluster.electLeader(2, List.of(2, 3), 2, 3);
+        cluster.scheduler.runForMs(40);
         List<Confirmation> firstResults = awaitConfirmation(leader);
         cluster.scheduler.runForMs(600);
         List<Confirmation> secondResults = awaitConfirmation(leader);
@@ -122,13 +125,13 @@ class LeadershipConfirmationTest {
 
     private static List<Confirmation> awaitConfirmation(TestBroker broker) {
         List<Confirmation> results = new ArrayList<>();
-        broker.execute(
-                () -> broker.getPartition().awaitConfirmation(broker.process.getMonotonicNanos(), 500, results::add));
+        broker.execute(() ->
+                broker.getPartition().awaitHighWatermarkAt(broker.process.getMonotonicNanos(), 500, results::add));
         return results;
     }
 
     private boolean isFollowerCurrentAt(long timeNanos) {
-        return pollOnShard(follower, () -> follower.getPartition().isFollowerCurrentAt(timeNanos));
+        return pollOnShard(follower, () -> follower.getPartition().confirmHighWatermarkAt(timeNanos));
     }
 
     private boolean confirmLeadershipAfter(long timeNanos) {

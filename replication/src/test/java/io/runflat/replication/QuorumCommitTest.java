@@ -168,7 +168,7 @@ class QuorumCommitTest {
         long timeNanos = third.process.getMonotonicNanos();
         cluster.scheduler.runForMs(900);
 
-        assertThat(evaluateOnShard(third, () -> third.getPartition().isFollowerCurrentAt(timeNanos)))
+        assertThat(evaluateOnShard(third, () -> third.getPartition().confirmHighWatermarkAt(timeNanos)))
                 .isFalse();
         assertThat(third.getPartition().getHighWatermark()).isEqualTo(1);
     }

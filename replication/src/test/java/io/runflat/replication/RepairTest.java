@@ -139,6 +139,7 @@ class RepairTest {
         cluster.commitValues(RECORD_COUNT);
         first.crash();
         cluster.electLeader(2, List.of(2, 3));
+        cluster.waitUntil(() -> second.getPartition().isEpochMarkerCommitted());
         wipeReplica(cluster.getBroker(3));
         cluster.waitForCatchUp(3);
 

@@ -1,20 +1,21 @@
 package io.runflat.kafka.fetch;
 
 import io.runflat.common.Clock;
-import io.runflat.common.RecordBatches;
 import io.runflat.kafka.connection.ClientConnection;
 import io.runflat.kafka.memory.ClientMemoryBudget;
-import io.runflat.replication.Partition;
-import io.runflat.replication.Shard;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One Fetch request. It moves from shard to shard, visiting only those with partitions to read, so one thread at a time
- * owns it and the byte limits are exact. After each pass it either passes its results to a {@link ResultVerifier}, or
- * parks in the session until a shard or the timer takes it.
+ * One Fetch request. A round visits the shards that have work, and the shard that finishes last owns the operation
+ * afterwards. It then starts another round, responds, or parks the operation in the session until an event takes it.
+ *
+ * <p>Shards read in parallel, with equal shares of the byte limit. Where that limit matters, they take turns instead,
+ * so that it is exact and fair.
  */
 final class FetchOperation {
     /** Limits how long one response occupies an event loop. */
@@ -25,6 +26,15 @@ final class FetchOperation {
 
     /** A worker applies a request, and builds a response, with more partitions than this. */
     static final int MAX_INLINE_PARTITION_COUNT = 2048;
+
+    /** With smaller shares of the byte limit, shards take turns. */
+    private static final int MIN_SHARE_BYTES = 64 * 1024;
+
+    /** After this long, a response goes out with an unknown high watermark for its unconfirmed partitions. */
+    private static final long CONFIRMATION_TIMEOUT_MS = 1_000;
+
+    /** Replaces that timeout while only idle partitions delay the records of others. It covers a round trip. */
+    private static final long IDLE_CONFIRMATION_TIMEOUT_MS = 10;
 
     enum Timeout {
         NONE,
@@ -38,19 +48,41 @@ final class FetchOperation {
     private final FetchResponseBuilder response;
     private final ClientConnection connection;
     private final ClientMemoryBudget memory;
-    private final RecordBuffer buffer;
-    private final PartitionReader partitionReader;
+    private final ResultVerifier verifier;
     private final int minBytes;
     private final Clock clock;
-    private final long arrivalNanos;
+
+    /** By shard index. Null for a shard that this request has not needed. */
+    private final @Nullable ShardFetch[] shardFetches;
+
+    /** The first {@link #targetCount} elements are the shards of the round that is being started. */
+    private final int[] targetIndexes;
+
+    private final AtomicInteger runningVisitCount = new AtomicInteger();
 
     /** Whether the response must have no records, because the client's quota has a deficit. */
     private final boolean isThrottled;
 
+    private int targetCount;
     private int maxBytes;
+    private int sizeBytes;
     private boolean failed;
     private boolean limited;
     private boolean diskReadPending;
+    private boolean hasUnverifiedResult;
+    private boolean hasActiveUnconfirmedResult;
+
+    private boolean takesTurns;
+
+    /** Whether the last round divided the byte limit, so that a limited shard does not imply a full response. */
+    private boolean sharesLimit;
+
+    private int nextTurnIndex;
+    private int remainingTurnCount;
+
+    private boolean verifying;
+    private long verificationStartNanos;
+    private boolean idleTimerScheduled;
     private volatile Timeout timeout = Timeout.NONE;
 
     FetchOperation(
@@ -67,12 +99,13 @@ final class FetchOperation {
         this.connection = connection;
         this.memory = memory;
         this.clock = connection.getShard().getLoop().getClock();
-        this.arrivalNanos = clock.getMonotonicNanos();
-        this.buffer = new RecordBuffer(connection.getChannel().alloc(), memory);
-        this.partitionReader = new PartitionReader(buffer, session.getRackRouter());
+        this.verifier = new ResultVerifier(session.getRackRouter().getClientRack(), clock.getMonotonicNanos());
+        this.shardFetches = new ShardFetch[readers.size()];
+        this.targetIndexes = new int[readers.size()];
         this.maxBytes = isThrottled ? 0 : Math.clamp(data.maxBytes(), 0, MAX_RESPONSE_BYTES);
         this.minBytes = Math.max(Math.min(data.minBytes(), maxBytes), 1);
-        // Before the first pass, only unknown partitions have a result. An empty session has nothing to wait for.
+        this.takesTurns = session.wasLimited() || maxBytes / readers.size() < MIN_SHARE_BYTES;
+        // Before the first round, only unknown partitions have a result. An empty session has nothing to wait for.
         this.failed = !session.getVisitedPartitions().isEmpty()
                 || session.getPartitions().isEmpty();
     }
@@ -80,13 +113,17 @@ final class FetchOperation {
     /** Called on the connection's loop. */
     void startReading() {
         int ownIndex = connection.getShard().getIndex();
-        int firstIndex = ownIndex + session.getFirstShardIndex();
-        connection.runOnShard(connection.getShard(), () -> continuePass(ownIndex, firstIndex, readers.size()));
+        connection.runOnShard(
+                connection.getShard(), () -> startPass(ownIndex, ownIndex + session.getFirstShardIndex()));
     }
 
     /** Called on the loop of {@code shardIndex} by the thread that took this operation from the session. */
     void resumeOnShard(int shardIndex) {
-        continuePass(shardIndex, shardIndex, readers.size());
+        if (verifying) {
+            startVerification(shardIndex);
+        } else {
+            startPass(shardIndex, shardIndex);
+        }
     }
 
     /** Called on the connection's loop, at any time. */
@@ -95,82 +132,202 @@ final class FetchOperation {
             return;
         }
         timeout = reached;
-        if (session.getParkedOperation().compareAndSet(this, null)) {
-            resumeOnShard(connection.getShard().getIndex());
+        int shardIndex = connection.getShard().getIndex();
+        if (session.getParking().signalAndTake(this)) {
+            resumeOnShard(shardIndex);
         }
     }
 
-    /** A full response lists every partition, so it needs their current offsets even when no more records fit. */
-    boolean needsMorePartitions() {
-        return hasCapacity() || !response.isIncremental();
+    /** A pass reads each shard that has work once, in one round or in turns from {@code firstIndex}. */
+    private void startPass(int currentIndex, int firstIndex) {
+        session.getParking().clearSignal();
+        nextTurnIndex = firstIndex;
+        remainingTurnCount = readers.size();
+        continuePass(currentIndex);
     }
 
-    private boolean hasCapacity() {
+    private void continuePass(int currentIndex) {
         if (memory.isExhausted()) {
             maxBytes = Math.min(maxBytes, LOW_MEMORY_RESPONSE_BYTES);
+            takesTurns = true;
         }
-        boolean full = buffer.getSizeBytes() > 0 && maxBytes - buffer.getSizeBytes() < RecordBatches.HEADER_SIZE;
-        limited |= full;
-        return !full;
-    }
-
-    /** Returns false if the partition has data but the byte limits admitted none of it. */
-    boolean readPartition(Shard shard, FetchSessionPartition partition, @Nullable Partition replica) {
-        partition.openResult(session.getVisitedPartitions());
-        PartitionReader.Result result =
-                partitionReader.readPartition(shard, partition, replica, maxBytes, allowsOversizedBatch());
-        failed |= result == PartitionReader.Result.FAILED;
-        limited |= result == PartitionReader.Result.LIMITED;
-        diskReadPending |= result == PartitionReader.Result.PENDING;
-        return result != PartitionReader.Result.LIMITED || partition.getRecordBytes() > 0;
-    }
-
-    /** Runs on the shard {@code currentIndex}. The pass covers {@code remainingCount} shards from {@code nextIndex}. */
-    private void continuePass(int currentIndex, int nextIndex, int remainingCount) {
-        for (int i = 0; i < remainingCount; i++) {
-            int shardIndex = (nextIndex + i) % readers.size();
-            ShardReader reader = readers.get(shardIndex);
-            if (!reader.hasWork()) {
-                continue;
-            }
-            if (shardIndex != currentIndex || !reader.readPartitions(this)) {
-                int count = remainingCount - i;
-                reader.getPassFlow().execute(() -> continuePass(shardIndex, shardIndex, count));
-                return;
+        targetCount = 0;
+        while (remainingTurnCount > 0 && !(takesTurns && targetCount > 0)) {
+            int shardIndex = nextTurnIndex++ % readers.size();
+            remainingTurnCount--;
+            if (readers.get(shardIndex).hasWork() || lacksIdleResults(shardIndex)) {
+                targetIndexes[targetCount++] = shardIndex;
             }
         }
-        finishPass(currentIndex);
+        if (targetCount == 0) {
+            finishPass(currentIndex);
+            return;
+        }
+        int shareBytes = Math.max(maxBytes - sizeBytes, 0) / targetCount;
+        boolean allowsOversize = targetCount == 1 && sizeBytes == 0 && allowsOversizedBatch();
+        sharesLimit = targetCount > 1;
+        for (int index = 0; index < targetCount; index++) {
+            getShardFetch(targetIndexes[index])
+                    .prepareRead(shareBytes, sizeBytes > 0, allowsOversize, CONFIRMATION_TIMEOUT_MS);
+        }
+        startRound(currentIndex);
+    }
+
+    private boolean lacksIdleResults(int shardIndex) {
+        ShardFetch shardFetch = shardFetches[shardIndex];
+        return shardFetch == null
+                ? !response.isIncremental() && readers.get(shardIndex).hasPartitions()
+                : shardFetch.lacksIdleResults();
+    }
+
+    private ShardFetch getShardFetch(int shardIndex) {
+        ShardFetch shardFetch = shardFetches[shardIndex];
+        if (shardFetch == null) {
+            shardFetch = new ShardFetch(
+                    readers.get(shardIndex),
+                    new RecordBuffer(connection.getChannel().alloc(), memory),
+                    session.getRackRouter(),
+                    verifier,
+                    memory,
+                    !response.isIncremental());
+            shardFetches[shardIndex] = shardFetch;
+        }
+        return shardFetch;
+    }
+
+    /** Holds one count until every visit has started, so that no other thread changes the targets meanwhile. */
+    private void startRound(int currentIndex) {
+        runningVisitCount.set(targetCount + 1);
+        boolean visitsCurrentShard = false;
+        for (int index = 0; index < targetCount; index++) {
+            int shardIndex = targetIndexes[index];
+            if (shardIndex == currentIndex) {
+                visitsCurrentShard = true;
+            } else {
+                scheduleVisit(shardIndex);
+            }
+        }
+        if (visitsCurrentShard) {
+            visitShard(currentIndex);
+        }
+        finishVisit(currentIndex);
+    }
+
+    private void scheduleVisit(int shardIndex) {
+        readers.get(shardIndex).getPassFlow().execute(() -> visitShard(shardIndex));
+    }
+
+    private void visitShard(int shardIndex) {
+        if (getShardFetch(shardIndex).runSlice()) {
+            finishVisit(shardIndex);
+        } else {
+            scheduleVisit(shardIndex);
+        }
+    }
+
+    private void finishVisit(int currentIndex) {
+        if (runningVisitCount.decrementAndGet() > 0) {
+            return;
+        }
+        collectProgress();
+        if (verifying) {
+            finishVerification(currentIndex);
+        } else {
+            continuePass(currentIndex);
+        }
+    }
+
+    private void collectProgress() {
+        sizeBytes = 0;
+        hasUnverifiedResult = false;
+        hasActiveUnconfirmedResult = false;
+        for (ShardFetch shardFetch : shardFetches) {
+            if (shardFetch != null) {
+                sizeBytes += shardFetch.getBuffer().getSizeBytes();
+                failed |= shardFetch.hasFailed();
+                limited |= shardFetch.isLimited();
+                diskReadPending |= shardFetch.isDiskReadPending();
+                hasUnverifiedResult |= shardFetch.needsVerification();
+                hasActiveUnconfirmedResult |= shardFetch.hasActiveUnconfirmedResult();
+            }
+        }
     }
 
     private void finishPass(int currentIndex) {
-        Timeout observed = timeout;
-        if (isComplete(observed)) {
-            if (limited) {
-                session.rotateShards();
+        if (limited && sharesLimit && sizeBytes < minBytes) {
+            // A batch may fit the whole limit, or be the oversized one.
+            takesTurns = true;
+            sharesLimit = false;
+            startPass(currentIndex, currentIndex);
+        } else if (!isComplete(timeout)) {
+            for (ShardFetch shardFetch : shardFetches) {
+                if (shardFetch != null) {
+                    shardFetch.markRecordsOld();
+                }
             }
-            verifyResults(currentIndex);
+            collectProgress();
+            park(currentIndex);
+        } else if (hasUnverifiedResult) {
+            verifying = true;
+            verificationStartNanos = clock.getMonotonicNanos();
+            startVerification(currentIndex);
+        } else {
+            sendResponse();
+        }
+    }
+
+    private void startVerification(int currentIndex) {
+        session.getParking().clearSignal();
+        long elapsedMs = TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - verificationStartNanos);
+        long timeoutMs = areRecordsDelayedByIdlePartitions() ? IDLE_CONFIRMATION_TIMEOUT_MS : CONFIRMATION_TIMEOUT_MS;
+        boolean isLastRound = session.isClosed() || elapsedMs >= timeoutMs;
+        targetCount = 0;
+        for (int shardIndex = 0; shardIndex < shardFetches.length; shardIndex++) {
+            ShardFetch shardFetch = shardFetches[shardIndex];
+            if (shardFetch != null
+                    && (shardFetch.needsVerification()
+                            || readers.get(shardIndex).isReady())) {
+                shardFetch.prepareVerification(isLastRound ? 0 : CONFIRMATION_TIMEOUT_MS - elapsedMs);
+                targetIndexes[targetCount++] = shardIndex;
+            }
+        }
+        startRound(currentIndex);
+    }
+
+    private void finishVerification(int currentIndex) {
+        if (!hasUnverifiedResult) {
+            sendResponse();
             return;
         }
-        // Once parked, another thread may own the operation, so only volatile and final fields are read.
-        session.getParkedOperation().set(this);
-        if ((timeout != observed || isAnyShardReady())
-                && session.getParkedOperation().compareAndSet(this, null)) {
+        if (!idleTimerScheduled && areRecordsDelayedByIdlePartitions()) {
+            idleTimerScheduled = true;
+            ShardReader reader = readers.get(currentIndex);
+            reader.getShard().getLoop().scheduleMs(IDLE_CONFIRMATION_TIMEOUT_MS, reader::wakeOperation);
+        }
+        park(currentIndex);
+    }
+
+    /** Refers to the previous round. A ready shard may have records for the next request. */
+    private boolean areRecordsDelayedByIdlePartitions() {
+        return !hasActiveUnconfirmedResult && (sizeBytes > 0 || readers.stream().anyMatch(ShardReader::isReady));
+    }
+
+    private void park(int currentIndex) {
+        if (!session.getParking().tryPark(this)) {
             readers.get(currentIndex).getFlow().execute(() -> resumeOnShard(currentIndex));
         }
     }
 
-    /** A full response repeats the high watermarks of its idle partitions, so they are confirmed again. */
-    private void verifyResults(int currentIndex) {
-        Collection<FetchSessionPartition> partitions =
-                response.isIncremental() ? session.getVisitedPartitions() : session.getPartitions();
-        new ResultVerifier(
-                        session,
-                        partitions,
-                        buffer.getSizeBytes() > 0,
-                        clock,
-                        arrivalNanos,
-                        () -> response.sendResponse(session, buffer))
-                .startRound(currentIndex);
+    private void sendResponse() {
+        session.recordResponse(limited);
+        List<RecordBuffer> buffers = new ArrayList<>(2);
+        for (ShardFetch shardFetch : shardFetches) {
+            if (shardFetch != null) {
+                session.getVisitedPartitions().addAll(shardFetch.getResults());
+                buffers.add(shardFetch.getBuffer());
+            }
+        }
+        response.sendResponse(session, buffers, sizeBytes > 0);
     }
 
     /** Each connection could otherwise exceed the exhausted pool by one batch of any size. */
@@ -179,22 +336,13 @@ final class FetchOperation {
     }
 
     private boolean isComplete(Timeout reached) {
-        if (failed || limited || buffer.getSizeBytes() >= minBytes) {
+        if (failed || limited || sizeBytes >= minBytes) {
             return true;
         }
         return switch (reached) {
             case NONE -> false;
-            case MAX_WAIT -> buffer.getSizeBytes() > 0 || !diskReadPending;
+            case MAX_WAIT -> sizeBytes > 0 || !diskReadPending;
             case FINAL -> true;
         };
-    }
-
-    private boolean isAnyShardReady() {
-        for (ShardReader reader : readers) {
-            if (reader.isReady()) {
-                return true;
-            }
-        }
-        return false;
     }
 }

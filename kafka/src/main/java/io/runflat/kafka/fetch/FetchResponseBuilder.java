@@ -10,6 +10,7 @@ import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
@@ -50,16 +51,16 @@ final class FetchResponseBuilder {
     }
 
     /** Returns the session to the connection's loop, so the caller must not use it afterwards. */
-    void sendResponse(FetchSession session, RecordBuffer buffer) {
+    void sendResponse(FetchSession session, List<RecordBuffer> buffers, boolean hasRecords) {
         Collection<FetchSessionPartition> partitions =
                 incremental ? session.getVisitedPartitions() : session.getPartitions();
         // Without a cached session, only the client's fetch offset can retain the progress over gaps.
-        boolean reportsGaps = !isSessionCached && buffer.getSizeBytes() == 0;
+        boolean reportsGaps = !isSessionCached && !hasRecords;
         Runnable step = () -> {
             try {
                 encodeResponse(partitions, session, reportsGaps);
             } finally {
-                buffer.releaseBuffers();
+                buffers.forEach(RecordBuffer::releaseBuffers);
             }
         };
         if (partitions.size() > FetchOperation.MAX_INLINE_PARTITION_COUNT) {

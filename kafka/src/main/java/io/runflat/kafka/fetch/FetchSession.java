@@ -18,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -29,9 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The partitions that one connection fetches.
  *
- * <p>The connection's loop owns the session between requests. During a request, a worker that applies it or the thread
- * that runs the {@link FetchOperation} owns it. A waiting operation is parked here, and whichever thread takes it
- * becomes the owner.
+ * <p>The connection's loop owns the session between requests. During a request, a worker that applies it or the owner
+ * of the {@link FetchOperation} owns it, and each partition belongs to its shard while that is being visited.
  */
 final class FetchSession {
     /** An estimate of the heap for one partition, without the topic name. */
@@ -47,10 +45,7 @@ final class FetchSession {
     private final List<ShardReader> readers;
     private final RackRouter rackRouter;
     private final Map<Key, FetchSessionPartition> partitions = new LinkedHashMap<>();
-    private final AtomicReference<@Nullable FetchOperation> parkedOperation = new AtomicReference<>();
-
-    /** Starts the next round of a waiting {@link ResultVerifier}, from any thread. */
-    private final AtomicReference<@Nullable Runnable> parkedVerification = new AtomicReference<>();
+    private final OperationParking parking = new OperationParking();
 
     private volatile boolean closed;
 
@@ -66,6 +61,7 @@ final class FetchSession {
     private long chargedBytes;
 
     private int firstShardIndex;
+    private boolean wasLimited;
 
     FetchSession(Shards shards, Workers workers, ClientMemoryBudget memory, String listenerName) {
         this.shards = shards;
@@ -76,8 +72,7 @@ final class FetchSession {
                         shard,
                         workers.createShardFlow(shard.getIndex()),
                         workers.createBackgroundFlow(shard.getIndex()),
-                        parkedOperation,
-                        this::resumeVerification))
+                        parking))
                 .toList();
     }
 
@@ -97,27 +92,8 @@ final class FetchSession {
         return visitedPartitions;
     }
 
-    AtomicReference<@Nullable FetchOperation> getParkedOperation() {
-        return parkedOperation;
-    }
-
-    /**
-     * Keeps {@code nextRound} until {@link #resumeVerification} or {@link #close}. The caller no longer owns the
-     * session.
-     */
-    void parkVerification(Runnable nextRound) {
-        parkedVerification.set(nextRound);
-        if (closed) {
-            resumeVerification();
-        }
-    }
-
-    /** Thread-safe. */
-    void resumeVerification() {
-        Runnable nextRound = parkedVerification.getAndSet(null);
-        if (nextRound != null) {
-            nextRound.run();
-        }
+    OperationParking getParking() {
+        return parking;
     }
 
     /** Thread-safe. */
@@ -146,9 +122,15 @@ final class FetchSession {
         return firstShardIndex;
     }
 
+    /** Returns whether the previous response left data behind. */
+    boolean wasLimited() {
+        return wasLimited;
+    }
+
     /** After a response that left data behind, another shard gets the first use of the byte limit. */
-    void rotateShards() {
-        firstShardIndex = (firstShardIndex + 1) % readers.size();
+    void recordResponse(boolean isLimited) {
+        wasLimited = isLimited;
+        firstShardIndex = (firstShardIndex + (isLimited ? 1 : 0)) % readers.size();
     }
 
     /** Updates the partitions and submits those that need a read. An incremental request skips the idle ones. */
@@ -206,7 +188,6 @@ final class FetchSession {
     /** Runs on the connection's loop, also while another thread owns the session. */
     void close() {
         closed = true;
-        resumeVerification();
         memory.releaseBytes(chargedBytes);
         readers.forEach(reader -> reader.getFlow().execute(reader::close));
     }

@@ -6,6 +6,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.kafka.codec.BufferedRecords;
 import io.runflat.kafka.protocol.TopicReference;
+import io.runflat.replication.ReadBounds;
 import java.util.List;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -189,11 +190,11 @@ final class FetchSessionPartition {
         return records;
     }
 
-    void setOffsets(long newHighWatermark, long newLogStartOffset) {
+    void setBounds(ReadBounds bounds) {
         verified = true;
-        offsetsUnreported |= newHighWatermark != highWatermark || newLogStartOffset != logStartOffset;
-        highWatermark = newHighWatermark;
-        logStartOffset = newLogStartOffset;
+        offsetsUnreported |= bounds.highWatermark() != highWatermark || bounds.logStartOffset() != logStartOffset;
+        highWatermark = bounds.highWatermark();
+        logStartOffset = bounds.logStartOffset();
     }
 
     /** Makes the partition count as not idle until its next read. */

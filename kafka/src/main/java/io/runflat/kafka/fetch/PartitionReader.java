@@ -7,8 +7,9 @@ import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.metadata.PartitionInfo;
-import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
+import io.runflat.replication.ReadBounds;
+import io.runflat.replication.ReadablePartition;
 import io.runflat.replication.Shard;
 import io.runflat.storage.ReadStatus;
 import java.util.Objects;
@@ -16,7 +17,7 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** Checks fetch positions against their replicas and adds the batches to one response's buffer. */
+/** Checks fetch positions against their replicas and adds the batches to one shard's buffer of a response. */
 final class PartitionReader implements BatchSink {
     enum Result {
         /** Nothing more is available until the replica's listener runs. */
@@ -40,14 +41,14 @@ final class PartitionReader implements BatchSink {
     }
 
     /**
-     * Reads until the response has {@code responseLimitBytes}. With {@code allowsOversize}, its first batch may exceed
-     * all limits.
+     * Reads until the buffer has {@code limitBytes}. With {@code allowsOversize}, its first batch may exceed all
+     * limits.
      */
     Result readPartition(
             Shard shard,
             FetchSessionPartition partition,
-            @Nullable Partition replica,
-            int responseLimitBytes,
+            @Nullable ReadablePartition replica,
+            int limitBytes,
             boolean allowsOversize) {
         if (partition.hasFailed()) {
             return Result.FAILED;
@@ -58,7 +59,7 @@ final class PartitionReader implements BatchSink {
         FetchPartition position = partition.getPosition();
         Errors error = Partitions.checkLeader(replica, position.currentLeaderEpoch());
         if (error == Errors.NOT_LEADER_OR_FOLLOWER && replica.canServeFollowerReads(rackRouter.getClientRack())) {
-            return readAsFollower(partition, replica, responseLimitBytes, allowsOversize);
+            return readAsFollower(partition, replica, limitBytes, allowsOversize);
         }
         if (error != Errors.NONE) {
             if (replica.isClosed() || !replica.isLeadershipExpected()) {
@@ -69,12 +70,9 @@ final class PartitionReader implements BatchSink {
             return Result.COMPLETE;
         }
         partition.recordLeaderRead();
-        // Before the marker commits, the high watermark may be too low, and clients would take it for the end.
-        boolean epochMarkerCommitted = replica.isEpochMarkerCommitted();
-        long startOffset = replica.getCommittedLogStartOffset();
-        partition.setOffsets(
-                epochMarkerCommitted ? replica.getHighWatermark() : FetchSessionPartition.UNKNOWN_OFFSET, startOffset);
-        if (position.fetchOffset() < Math.max(startOffset, 0)) {
+        ReadBounds bounds = replica.getReadBounds();
+        partition.setBounds(bounds);
+        if (position.fetchOffset() < Math.max(bounds.logStartOffset(), 0)) {
             partition.setBelowLogStartError();
             return Result.FAILED;
         }
@@ -89,7 +87,7 @@ final class PartitionReader implements BatchSink {
             partition.setDivergingEpoch(divergence.epoch(), divergence.offset());
             return Result.FAILED;
         }
-        if (epochMarkerCommitted && partition.getReadOffset() > replica.getLogEndOffset()) {
+        if (bounds.hasHighWatermark() && partition.getReadOffset() > replica.getLogEndOffset()) {
             // ResultVerifier decides on OFFSET_OUT_OF_RANGE, since a later leader may have that offset.
             return Result.FAILED;
         }
@@ -100,7 +98,7 @@ final class PartitionReader implements BatchSink {
             partition.setPreferredReplica(followerId);
             return Result.FAILED;
         }
-        return readBatches(partition, replica, responseLimitBytes, allowsOversize);
+        return readBatches(partition, replica, limitBytes, allowsOversize);
     }
 
     /**
@@ -136,7 +134,7 @@ final class PartitionReader implements BatchSink {
      * verify the position.
      */
     private Result readAsFollower(
-            FetchSessionPartition partition, Partition replica, int responseLimitBytes, boolean allowsOversize) {
+            FetchSessionPartition partition, ReadablePartition replica, int limitBytes, boolean allowsOversize) {
         partition.recordFollowerRead();
         long offset = partition.getReadOffset();
         if (partition.getPosition().fetchOffset() < replica.getLogStartOffset()
@@ -146,16 +144,13 @@ final class PartitionReader implements BatchSink {
             return failPartition(partition, Errors.NOT_LEADER_OR_FOLLOWER);
         }
         // The client can be ahead of the high watermark that this replica has learned.
-        partition.setOffsets(
-                offset <= replica.getHighWatermark()
-                        ? replica.getHighWatermark()
-                        : FetchSessionPartition.UNKNOWN_OFFSET,
-                replica.getLogStartOffset());
-        return readBatches(partition, replica, responseLimitBytes, allowsOversize);
+        ReadBounds bounds = replica.getReadBounds();
+        partition.setBounds(offset <= bounds.highWatermark() ? bounds : bounds.removeHighWatermark());
+        return readBatches(partition, replica, limitBytes, allowsOversize);
     }
 
     /** Returns where the log stops agreeing with what the client has read, or null if it does not. */
-    private static @Nullable LogPosition findDivergence(FetchSessionPartition partition, Partition replica) {
+    private static @Nullable LogPosition findDivergence(FetchSessionPartition partition, ReadablePartition replica) {
         FetchPartition position = partition.getPosition();
         LogPosition epochEnd =
                 partition.getRecordBytes() == 0 ? Partitions.findEpochEnd(replica, position.lastFetchedEpoch()) : null;
@@ -167,24 +162,24 @@ final class PartitionReader implements BatchSink {
     }
 
     private Result readBatches(
-            FetchSessionPartition partition, Partition replica, int responseLimitBytes, boolean allowsOversize) {
+            FetchSessionPartition partition, ReadablePartition replica, int limitBytes, boolean allowsOversize) {
         target = partition;
         targetEpoch = replica.getInfo().leaderEpoch();
         partition.skipKnownGaps(targetEpoch);
         int partitionLimitBytes = Math.max(partition.getPosition().partitionMaxBytes(), 0);
         while (partition.getReadOffset() < replica.getHighWatermark()) {
-            int responseBytes = buffer.getSizeBytes();
-            int maxBytes =
-                    Math.min(responseLimitBytes - responseBytes, partitionLimitBytes - partition.getRecordBytes());
-            if (maxBytes < RecordBatches.HEADER_SIZE && responseBytes > 0) {
+            int bufferBytes = buffer.getSizeBytes();
+            int maxBytes = Math.min(limitBytes - bufferBytes, partitionLimitBytes - partition.getRecordBytes());
+            boolean allowsOversizedBatch = allowsOversize && bufferBytes == 0;
+            if (maxBytes < RecordBatches.HEADER_SIZE && !allowsOversizedBatch) {
                 return Result.LIMITED;
             }
             long offset = partition.getReadOffset();
-            ReadStatus status = replica.read(offset, Math.max(maxBytes, 0), allowsOversize && responseBytes == 0, this);
+            ReadStatus status = replica.read(offset, Math.max(maxBytes, 0), allowsOversizedBatch, this);
             if (status == ReadStatus.PENDING) {
                 return Result.PENDING;
             }
-            if (status != ReadStatus.OK && replica.checkLeader(Partition.ANY_EPOCH) != PartitionError.NONE) {
+            if (status != ReadStatus.OK && replica.checkLeader(ReadablePartition.ANY_EPOCH) != PartitionError.NONE) {
                 return failPartition(partition, Errors.NOT_LEADER_OR_FOLLOWER);
             }
             if (status == ReadStatus.FAILED) {

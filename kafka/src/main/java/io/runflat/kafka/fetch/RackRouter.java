@@ -3,12 +3,15 @@ package io.runflat.kafka.fetch;
 import io.runflat.common.PartitionId;
 import io.runflat.kafka.protocol.BrokerAddress;
 import io.runflat.metadata.PartitionInfo;
-import io.runflat.replication.Partition;
+import io.runflat.replication.ReadablePartition;
 import io.runflat.replication.Shard;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
-/** Directs one connection's fetches to replicas in its {@code client.rack}. Owned like its {@link FetchSession}. */
+/**
+ * Directs one connection's fetches to replicas in its {@code client.rack}. Shards that read in parallel may call
+ * {@link #selectFollower}.
+ */
 final class RackRouter {
     /** A client that returns within this time could not read from the follower, so the leader serves it meanwhile. */
     private static final long REDIRECT_INTERVAL_MS = 10_000;
@@ -41,10 +44,14 @@ final class RackRouter {
      * Returns the follower from which the client should read, or {@link PartitionInfo#NO_BROKER} for {@code leader}
      * itself.
      */
-    int selectFollower(Shard shard, Partition leader) {
+    int selectFollower(Shard shard, ReadablePartition leader) {
         if (clientRack.isEmpty() || isInClientRack(shard, leader.getInfo().leader())) {
             return PartitionInfo.NO_BROKER;
         }
+        return redirectClient(shard, leader);
+    }
+
+    private synchronized int redirectClient(Shard shard, ReadablePartition leader) {
         long nowMs = shard.getLoop().getClock().getMonotonicMs();
         while (!redirectTimesMs.isEmpty()
                 && nowMs - redirectTimesMs.firstEntry().getValue() >= REDIRECT_INTERVAL_MS) {

@@ -2,7 +2,7 @@ package io.runflat.kafka.fetch;
 
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordStage;
-import io.runflat.replication.Partition;
+import io.runflat.replication.ReadablePartition;
 import io.runflat.replication.Shard;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +26,7 @@ final class ShardReader {
     private final Shard shard;
     private final Executor flow;
     private final Executor backgroundFlow;
-    private final AtomicReference<@Nullable FetchOperation> parkedOperation;
-    private final Runnable onReady;
+    private final OperationParking parking;
     private final Set<Subscription> attachedSubscriptions = new LinkedHashSet<>();
     private final ArrayDeque<Subscription> readyQueue = new ArrayDeque<>();
     private final Runnable resumeTask = this::resumeOperation;
@@ -47,19 +45,17 @@ final class ShardReader {
     private final List<Subscription> skipped = new ArrayList<>();
 
     private long readyTimeNanos = NOT_NOTIFIED;
+    private boolean resumeScheduled;
     private boolean closed;
 
-    ShardReader(
-            Shard shard,
-            Executor flow,
-            Executor backgroundFlow,
-            AtomicReference<@Nullable FetchOperation> parkedOperation,
-            Runnable onReady) {
+    /** Whether {@code attachedSubscriptions} has elements, for the session's owner. */
+    private volatile boolean hasPartitions;
+
+    ShardReader(Shard shard, Executor flow, Executor backgroundFlow, OperationParking parking) {
         this.shard = shard;
         this.flow = flow;
         this.backgroundFlow = backgroundFlow;
-        this.parkedOperation = parkedOperation;
-        this.onReady = onReady;
+        this.parking = parking;
     }
 
     /** Thread-safe. */
@@ -92,6 +88,26 @@ final class ShardReader {
     }
 
     /** Thread-safe. */
+    boolean hasPartitions() {
+        return hasPartitions;
+    }
+
+    /** Opens a result for each partition that has a replica, also for the idle ones. */
+    void openAllResults(List<FetchSessionPartition> results) {
+        for (Subscription subscription : attachedSubscriptions) {
+            subscription.partition.openResult(results);
+        }
+    }
+
+    /** Resumes a parked operation in a separate task, which covers all partitions that the current event changes. */
+    void wakeOperation() {
+        if (parking.signalEvent() && !resumeScheduled) {
+            resumeScheduled = true;
+            flow.execute(resumeTask);
+        }
+    }
+
+    /** Thread-safe. */
     boolean isReady() {
         return ready;
     }
@@ -100,7 +116,7 @@ final class ShardReader {
      * Reads one slice, and returns false if the pass needs another. Partitions that get no bytes because of a limit
      * keep their position in the queue, ahead of those that do.
      */
-    boolean readPartitions(FetchOperation operation) {
+    boolean readPartitions(ShardFetch fetch) {
         int endIndex = Math.min(submittedPartitions.size(), appliedCount + SLICE_PARTITION_COUNT);
         for (; appliedCount < endIndex && !closed; appliedCount++) {
             applySubmission(submittedPartitions.get(appliedCount));
@@ -117,13 +133,12 @@ final class ShardReader {
                 readyTimeNanos = NOT_NOTIFIED;
             }
         }
-        for (int count = 0; unreadCount > 0 && !closed && operation.needsMorePartitions(); count++, unreadCount--) {
+        for (int count = 0; unreadCount > 0 && !closed && fetch.needsMorePartitions(); count++, unreadCount--) {
             if (count == SLICE_PARTITION_COUNT) {
                 return false;
             }
             Subscription subscription = readyQueue.remove();
-            if (subscription.partition.isRemoved()
-                    || operation.readPartition(shard, subscription.partition, subscription.attachReplica())) {
+            if (subscription.partition.isRemoved() || fetch.readPartition(subscription)) {
                 subscription.queued = false;
             } else {
                 skipped.add(subscription);
@@ -141,6 +156,7 @@ final class ShardReader {
 
     void close() {
         closed = true;
+        wakeOperation();
         readyQueue.clear();
         ready = false;
         attachedSubscriptions.stream().limit(SLICE_PARTITION_COUNT).toList().forEach(Subscription::detachReplica);
@@ -163,7 +179,8 @@ final class ShardReader {
     }
 
     private void resumeOperation() {
-        FetchOperation operation = ready ? parkedOperation.getAndSet(null) : null;
+        resumeScheduled = false;
+        FetchOperation operation = parking.takeSignaledOperation();
         if (operation != null) {
             operation.resumeOnShard(shard.getIndex());
         }
@@ -172,18 +189,29 @@ final class ShardReader {
     /** The listener of one replica. */
     final class Subscription implements Runnable {
         private final FetchSessionPartition partition;
-        private @Nullable Partition replica;
+        private @Nullable ReadablePartition replica;
         private boolean queued;
+        private boolean awaitsHighWatermark;
 
         private Subscription(FetchSessionPartition partition) {
             this.partition = partition;
         }
 
-        /**
-         * Sets {@code ready} before it looks for a parked operation, while an operation parks before it checks
-         * {@code ready}, so one of them sees the other. The read is a separate task, so that it covers all partitions
-         * that the current event advances.
-         */
+        FetchSessionPartition getPartition() {
+            return partition;
+        }
+
+        /** Wakes the operation when it should verify this partition again. An earlier wait also does. */
+        void awaitHighWatermark(long timeNanos, long timeoutMs) {
+            if (replica != null && !awaitsHighWatermark) {
+                awaitsHighWatermark = true;
+                replica.awaitHighWatermarkAt(timeNanos, timeoutMs, _ -> {
+                    awaitsHighWatermark = false;
+                    wakeOperation();
+                });
+            }
+        }
+
         @Override
         public void run() {
             if (closed) {
@@ -193,10 +221,7 @@ final class ShardReader {
             if (!ready) {
                 readyTimeNanos = shard.getLoop().getClock().getMonotonicNanos();
                 ready = true;
-                if (parkedOperation.get() != null) {
-                    flow.execute(resumeTask);
-                }
-                onReady.run();
+                wakeOperation();
             }
         }
 
@@ -207,14 +232,17 @@ final class ShardReader {
             }
         }
 
-        private @Nullable Partition attachReplica() {
-            if (replica == null || replica.isClosed()) {
+        /** Returns null if the shard has no replica of the partition, or the session has closed. */
+        @Nullable
+        ReadablePartition attachReplica() {
+            if (!closed && (replica == null || replica.isClosed())) {
                 detachReplica();
                 PartitionId partitionId = Objects.requireNonNull(partition.getPartitionId());
                 replica = shard.findPartition(partitionId);
                 if (replica != null) {
                     replica.addListener(this);
                     attachedSubscriptions.add(this);
+                    hasPartitions = true;
                 }
             }
             return replica;
@@ -225,6 +253,7 @@ final class ShardReader {
                 replica.removeListener(this);
                 replica = null;
                 attachedSubscriptions.remove(this);
+                hasPartitions = !attachedSubscriptions.isEmpty();
             }
         }
     }

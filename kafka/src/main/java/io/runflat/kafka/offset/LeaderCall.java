@@ -2,16 +2,18 @@ package io.runflat.kafka.offset;
 
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
+import io.runflat.common.ScheduledTask;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** An action on one partition's leader, which completes at most once. Owned by the partition's shard. */
 final class LeaderCall {
-    private static final long RETRY_INTERVAL_MS = 4;
-    private static final int MAX_RETRY_COUNT = 125;
+    /** Limits the call's waits, from the first one. */
+    private static final long WAIT_TIMEOUT_MS = 500;
 
     @FunctionalInterface
     interface Action {
@@ -27,7 +29,16 @@ final class LeaderCall {
     private final Runnable onComplete;
     private final long startNanos;
     private Runnable completionListener = () -> {};
-    private int retryCount;
+    private final Runnable retryTask = this::retryAttempt;
+
+    /** The replica of the latest attempt. */
+    private @Nullable Partition partition;
+
+    private @Nullable ScheduledTask waitTimer;
+    private boolean waiting;
+    private boolean timedOut;
+    private boolean needsConfirmation;
+    private boolean awaitsConfirmation;
     private boolean complete;
 
     LeaderCall(
@@ -55,7 +66,8 @@ final class LeaderCall {
      * so every response that depends on the end of the log needs this.
      */
     boolean confirmLeadership(Partition leader) {
-        return leader.confirmLeadershipAfter(startNanos);
+        needsConfirmation = !leader.confirmLeadershipAfter(startNanos);
+        return !needsConfirmation;
     }
 
     boolean isComplete() {
@@ -71,7 +83,8 @@ final class LeaderCall {
         if (complete) {
             return;
         }
-        Partition partition = shard.findPartition(partitionId);
+        needsConfirmation = false;
+        partition = shard.findPartition(partitionId);
         if (partition == null) {
             completeWithError(Errors.NOT_LEADER_OR_FOLLOWER);
             return;
@@ -93,13 +106,44 @@ final class LeaderCall {
         }
     }
 
-    /** Returns false if no retry is left. */
+    /**
+     * Starts another attempt when the replica changes, or when a failed {@link #confirmLeadership} would succeed.
+     * Returns false after the timeout.
+     */
     boolean tryScheduleRetry() {
-        if (retryCount++ >= MAX_RETRY_COUNT) {
+        if (timedOut || complete || partition == null) {
             return false;
         }
-        shard.getLoop().scheduleMs(Math.min(retryCount, RETRY_INTERVAL_MS), this::startAttempt);
+        if (waitTimer == null) {
+            waitTimer = shard.getLoop().scheduleMs(WAIT_TIMEOUT_MS, () -> {
+                timedOut = true;
+                retryAttempt();
+            });
+        }
+        waiting = true;
+        partition.addListener(retryTask);
+        if (needsConfirmation && !awaitsConfirmation) {
+            awaitsConfirmation = true;
+            partition.awaitConfirmation(startNanos, WAIT_TIMEOUT_MS, _ -> {
+                awaitsConfirmation = false;
+                retryAttempt();
+            });
+        }
         return true;
+    }
+
+    private void retryAttempt() {
+        if (waiting) {
+            stopWaiting();
+            startAttempt();
+        }
+    }
+
+    private void stopWaiting() {
+        if (waiting && partition != null) {
+            partition.removeListener(retryTask);
+        }
+        waiting = false;
     }
 
     void completeWithError(Errors error) {
@@ -110,6 +154,10 @@ final class LeaderCall {
     void completeWithResult(Runnable writeResult) {
         if (!complete) {
             complete = true;
+            stopWaiting();
+            if (waitTimer != null) {
+                waitTimer.cancel();
+            }
             completionListener.run();
             writeResult.run();
             onComplete.run();

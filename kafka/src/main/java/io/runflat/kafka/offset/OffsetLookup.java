@@ -37,23 +37,36 @@ record OffsetLookup(
     private static final RecordPosition NO_RECORD = new RecordPosition(-1, -1, -1);
 
     void startLookup() {
-        // Until the marker commits, the high watermark may be below offsets that clients have seen.
-        boolean epochMarkerCommitted = leader.isEpochMarkerCommitted();
         if (timestamp >= 0) {
-            findBatch(leader.getLogStartOffset(), epochMarkerCommitted && call.confirmLeadership(leader));
+            findBatch(leader.getLogStartOffset(), confirmLogEnd());
         } else if (timestamp == EARLIEST_TIMESTAMP || timestamp == EARLIEST_LOCAL_TIMESTAMP) {
             findEarliestOffset();
         } else if (timestamp == LATEST_TIERED_TIMESTAMP || timestamp == EARLIEST_PENDING_UPLOAD_TIMESTAMP) {
             completeLookup(NO_RECORD);
         } else if (timestamp != LATEST_TIMESTAMP && timestamp != MAX_TIMESTAMP) {
             call.completeWithError(Errors.UNSUPPORTED_VERSION);
-        } else if (!epochMarkerCommitted || !call.confirmLeadership(leader)) {
+        } else if (!confirmLogEnd()) {
             retryLookup();
         } else if (timestamp == LATEST_TIMESTAMP) {
             completeLookup(new RecordPosition(
                     leader.getHighWatermark(), -1, leader.getInfo().leaderEpoch()));
         } else {
             findMaxBatch(leader.getLogStartOffset(), NO_RECORD);
+        }
+    }
+
+    /** Until the marker commits, the high watermark may be below offsets that clients have seen. */
+    private boolean confirmLogEnd() {
+        boolean epochMarkerCommitted = leader.isEpochMarkerCommitted();
+        return epochMarkerCommitted && call.confirmLeadership(leader);
+    }
+
+    /** The confirmation may have arrived during the search, which has then missed the latest records. */
+    private void repeatSearch() {
+        if (confirmLogEnd()) {
+            startLookup();
+        } else {
+            retryLookup();
         }
     }
 
@@ -92,7 +105,7 @@ record OffsetLookup(
     private void findBatch(long fromOffset, boolean isEndConfirmed) {
         lookUpBatch(
                 callback -> leader.findBatchByTimestamp(timestamp, fromOffset, callback),
-                isEndConfirmed ? () -> completeSearch(NO_RECORD) : this::retryLookup,
+                isEndConfirmed ? () -> completeSearch(NO_RECORD) : this::repeatSearch,
                 (batch, startOffset) -> {
                     RecordPosition record = RecordPosition.findFirstRecord(batch, timestamp, startOffset);
                     return record != null

@@ -3,8 +3,8 @@ package io.runflat.kafka.protocol;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.TopicInfo;
-import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
+import io.runflat.replication.ReadablePartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -20,18 +20,18 @@ public final class Partitions {
     }
 
     /** Any negative {@code leaderEpoch} means that the client does not know the epoch. */
-    public static Errors checkLeader(Partition partition, int leaderEpoch) {
+    public static Errors checkLeader(ReadablePartition partition, int leaderEpoch) {
         if (partition.isClosed()) {
             return Errors.NOT_LEADER_OR_FOLLOWER;
         }
-        Errors error = convertError(partition.checkLeader(Math.max(leaderEpoch, Partition.ANY_EPOCH)));
+        Errors error = convertError(partition.checkLeader(Math.max(leaderEpoch, ReadablePartition.ANY_EPOCH)));
         return error == Errors.NONE && !partition.isLeadershipConfirmed() ? Errors.NOT_LEADER_OR_FOLLOWER : error;
     }
 
     /**
      * Returns where the leader's log stops agreeing with a log whose last epoch is {@code epoch}, or null if unknown.
      */
-    public static @Nullable LogPosition findEpochEnd(Partition partition, int epoch) {
+    public static @Nullable LogPosition findEpochEnd(ReadablePartition partition, int epoch) {
         if (epoch < 0 || epoch > partition.getInfo().leaderEpoch()) {
             return null;
         }

@@ -45,6 +45,7 @@ public final class Leader implements OutboundStream.Listener {
     private final LogStartTracker logStart;
     private final ExpiryConfirmation expiry;
     private final Handover handover;
+    private final HighWatermarkLease lease;
     private final long startTimeMs;
     private final Ticker.Task tickTask;
     private final Runnable confirmationTask = this::checkConfirmations;
@@ -74,6 +75,7 @@ public final class Leader implements OutboundStream.Listener {
         this.streams = new FollowerStreams(this, replica, replicaSet, senders);
         this.pendingAppends = new PendingAppends(shard);
         this.handover = new Handover(replica);
+        this.lease = new HighWatermarkLease(replica, replicaSet, this::onEarlierLeasesEnded);
         this.startTimeMs = shard.getTimeMs();
         this.tickTask = shard.getTicker().createTask(this::onTick);
         replicaSet.applyInfo(replica.getInfo(), shard.getTimeMs());
@@ -109,6 +111,11 @@ public final class Leader implements OutboundStream.Listener {
         }
         streams.addResponseListener(confirmationTask);
         return false;
+    }
+
+    /** Returns the argument of {@link #confirmAfter} that confirms the high watermark at {@code timeNanos}. */
+    public long computeConfirmationTimeNanos(long timeNanos) {
+        return HighWatermarkLease.computeConfirmationTimeNanos(shard, timeNanos);
     }
 
     /** See {@link io.runflat.replication.Partition#delegateReads}. */
@@ -295,6 +302,10 @@ public final class Leader implements OutboundStream.Listener {
 
     @Override
     public void onFollowerReport(ReplicaProgress follower) {
+        if (!follower.isMember() && !epochMarkerCommitted) {
+            // The report of the previous leader ends the wait for its lease.
+            advanceHighWatermark();
+        }
         if (follower.isMember()) {
             advanceHighWatermark();
             if (follower.handoverPending) {
@@ -317,7 +328,8 @@ public final class Leader implements OutboundStream.Listener {
      * remains open.
      */
     private boolean respondToConfirmationRequests() {
-        return streams.respondToConfirmationRequests(timeNanos -> epochMarkerCommitted && confirmAfter(timeNanos));
+        return streams.respondToConfirmationRequests(
+                timeNanos -> epochMarkerCommitted && confirmAfter(computeConfirmationTimeNanos(timeNanos)));
     }
 
     private void checkConfirmations() {
@@ -362,9 +374,15 @@ public final class Leader implements OutboundStream.Listener {
         logStart.failRequests(PartitionError.NOT_LEADER_OR_FOLLOWER);
     }
 
+    private void onEarlierLeasesEnded() {
+        if (!resigned) {
+            advanceHighWatermark();
+        }
+    }
+
     private void advanceHighWatermark() {
         long highWatermark = replicaSet.computeHighWatermark();
-        if (highWatermark == BEFORE_MARKER) {
+        if (highWatermark == BEFORE_MARKER || (!epochMarkerCommitted && !lease.awaitEarlierLeases())) {
             return;
         }
         boolean isHigher = highWatermark > log.getCommittedOffset();

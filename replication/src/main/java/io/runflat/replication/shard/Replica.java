@@ -13,6 +13,7 @@ import io.runflat.replication.AppendTimes;
 import io.runflat.replication.Confirmation;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
+import io.runflat.replication.ReadBounds;
 import io.runflat.replication.admission.AppendAdmission;
 import io.runflat.replication.admission.BatchForwarder;
 import io.runflat.replication.follower.Follower;
@@ -261,15 +262,43 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     @Override
     public void awaitConfirmation(long timeNanos, long timeoutMs, Consumer<Confirmation> callback) {
-        if (leader == null && follower == null) {
+        if (leader == null) {
             callback.accept(Confirmation.ROLE_CHANGED);
-            return;
+        } else {
+            state.getBarrier(this::confirmRoleAfter).addWaiter(timeNanos, timeoutMs, callback);
         }
-        state.getBarrier(this::confirmAfter).addWaiter(timeNanos, timeoutMs, callback);
     }
 
-    private boolean confirmAfter(long timeNanos) {
-        return confirmLeadershipAfter(timeNanos) || isFollowerCurrentAt(timeNanos);
+    @Override
+    public boolean confirmHighWatermarkAt(long timeNanos) {
+        return confirmRoleAfter(computeConfirmationTimeNanos(timeNanos));
+    }
+
+    @Override
+    public void awaitHighWatermarkAt(long timeNanos, long timeoutMs, Consumer<Confirmation> callback) {
+        if (leader == null && follower == null) {
+            callback.accept(Confirmation.ROLE_CHANGED);
+        } else {
+            state.getBarrier(this::confirmRoleAfter)
+                    .addWaiter(computeConfirmationTimeNanos(timeNanos), timeoutMs, callback);
+        }
+    }
+
+    private long computeConfirmationTimeNanos(long timeNanos) {
+        return leader == null ? timeNanos : leader.computeConfirmationTimeNanos(timeNanos);
+    }
+
+    private boolean confirmRoleAfter(long timeNanos) {
+        return confirmLeadershipAfter(timeNanos) || (follower != null && follower.isCurrentAt(timeNanos));
+    }
+
+    @Override
+    public ReadBounds getReadBounds() {
+        if (leader == null) {
+            return new ReadBounds(log.getStartOffset(), log.getCommittedOffset());
+        }
+        long highWatermark = leader.isEpochMarkerCommitted() ? log.getCommittedOffset() : UNKNOWN_OFFSET;
+        return new ReadBounds(leader.getCommittedLogStartOffset(), highWatermark);
     }
 
     @Override
@@ -288,11 +317,6 @@ final class Replica implements Partition, PartitionLog.Listener {
     @Override
     public boolean canServeFollowerReads(String clientRack) {
         return follower != null && follower.canServeReads(clientRack);
-    }
-
-    @Override
-    public boolean isFollowerCurrentAt(long timeNanos) {
-        return follower != null && follower.isCurrentAt(timeNanos);
     }
 
     @Override

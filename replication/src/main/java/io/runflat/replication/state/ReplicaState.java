@@ -32,6 +32,7 @@ public final class ReplicaState {
     private TopicInfo topic;
     private PartitionInfo info;
     private boolean wasInIsr;
+    private int previousLeaderId = PartitionInfo.NO_BROKER;
     private long leaderHighWatermark;
     /** The forced election for which {@link #commonPrefixEndOffset} holds. */
     private int comparedElectionEpoch = -1;
@@ -107,12 +108,21 @@ public final class ReplicaState {
         this.topic = topic;
         this.info = topic.partitions().get(getId().index());
         staleReaders.applyInfo(previous, info);
+        if (info.leaderEpoch() != previous.leaderEpoch()) {
+            previousLeaderId =
+                    info.leaderEpoch() == previous.leaderEpoch() + 1 ? previous.leader() : PartitionInfo.NO_BROKER;
+        }
         wasInIsr = wasInIsr || info.isr().contains(shard.getBrokerId());
     }
 
     /** Returns whether this replica has been an ISR member since it opened, so that no restart has cost it a record. */
     public boolean wasInIsr() {
         return wasInIsr;
+    }
+
+    /** The leader of the epoch directly before the current one, or {@link PartitionInfo#NO_BROKER} if unknown. */
+    public int getPreviousLeaderId() {
+        return previousLeaderId;
     }
 
     public StaleReaders getStaleReaders() {
