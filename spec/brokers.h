@@ -35,12 +35,16 @@
 #endif
 
 /* ReplicaSet.computeHighWatermark. The required replicas are those that can be elected without a comparison. */
-#if defined(NO_RECEIVED_WAIT) || defined(NO_HANDOVER_WAIT)
+#define REQUIRED_MEMBERS(broker) \
+    (pending_handover[broker] | (image[broker].rule == QUORUM -> 0 : image[broker].isr | pending_admission[broker]))
+#if defined(NO_RECEIVED_WAIT)
 #define REQUIRED_REPLICAS 0
+#elif defined(NO_HANDOVER_WAIT)
+#define REQUIRED_REPLICAS (image[self].rule == QUORUM -> 0 : REQUIRED_MEMBERS(self))
 #elif defined(NO_ISR_UNION)
 #define REQUIRED_REPLICAS image[self].isr
 #else
-#define REQUIRED_REPLICAS (IS_QUORUM_COMMIT -> pending_handover[self] : image[self].isr | pending_admission[self])
+#define REQUIRED_REPLICAS REQUIRED_MEMBERS(self)
 #endif
 /* PartitionInfo.areTargetsReady, without its restrictions on which targets may be absent. */
 #define TARGET_ISR(broker) (image[broker].isr & image[broker].targets)
@@ -128,7 +132,8 @@ inline apply_image(source) {
         image[self].replicas = 0;
         image[self].targets = 0;
         image[self].isr = 0;
-        image[self].k = 0
+        image[self].k = 0;
+        image[self].rule = 0
     :: else
     fi
 }
@@ -188,22 +193,32 @@ inline damage_disk(remainder) {
 #endif
 
 /* IsrPolicy.proposeCompletions. */
+#ifdef NO_CONFIRMATION_PRECEDENCE
+#define CAN_COMPLETE CAN_PROPOSE(self)
+#else
+#define CAN_COMPLETE (CAN_PROPOSE(self) && image[self].rule != LEAVING_QUORUM)
+#endif
+#ifdef NO_RULE_CATCH_UP
+#define HAVE_MEMBERS_CAUGHT_UP true
+#else
+#define HAVE_MEMBERS_CAUGHT_UP CONTAINS(HOLDERS(received, HIGH_WATERMARK(OWN_EPOCH)), image[self].isr)
+#endif
 #ifdef NO_TARGET_COPY_WAIT
 #define CAN_DROP_OLD_REPLICAS true
 #else
-#define CAN_DROP_OLD_REPLICAS (FULL_COPY_COUNT(TARGET_ISR(self)) >= image[self].k)
+#define CAN_DROP_OLD_REPLICAS (FULL_COPY_COUNT(TARGET_ISR(self)) >= MIN(COPIES(self), SIZE(TARGET_ISR(self))))
 #endif
 #ifdef NO_K_COPY_WAIT
 #define CAN_CONFIRM_K true
 #else
 /* Superseding a replica needs only positions. A raise of k also needs the data. */
-#define CAN_CONFIRM_K (recovery_k < image[self].k -> FULL_COPY_COUNT(image[self].isr) >= image[self].k \
-    : COPY_COUNT(image[self].isr, HIGH_WATERMARK(OWN_EPOCH)) >= image[self].k)
+#define CAN_CONFIRM_K (recovery_k < image[self].k -> FULL_COPY_COUNT(image[self].isr) >= COPIES(self) \
+    : COPY_COUNT(image[self].isr, HIGH_WATERMARK(OWN_EPOCH)) >= COPIES(self))
 #endif
 #ifdef NO_RELEASE_WAIT
 #define CAN_RELEASE true
 #else
-#define CAN_RELEASE (FULL_COPY_COUNT(image[self].isr) >= image[self].k)
+#define CAN_RELEASE (FULL_COPY_COUNT(image[self].isr) >= COPIES(self))
 #endif
 
 /* The members of the slot of `self` that its admission removes from the ISR. */
@@ -262,7 +277,7 @@ inline backfill_record(record) {
 #endif
 inline propose_release(broker) {
     d_step {
-        CAN_PROPOSE(self) && HAS(RELEASABLE_REPLICAS, broker) && CAN_RELEASE ->
+        CAN_COMPLETE && HAS(RELEASABLE_REPLICAS, broker) && CAN_RELEASE ->
         proposal = RELEASE;
         proposed_replica = BIT(broker)
     }
@@ -361,8 +376,10 @@ end:
     :: d_step {
         !IS_RECOVERING && CAN_PROPOSE(metadata.leader) && HAS(current_reports & metadata.replicas & ~metadata.isr, self) &&
             HAS_RECEIVED_ENOUGH && HAS_SYNCED_ENOUGH && !HAS(REPLACED_MEMBERS, metadata.leader) ->
-#if defined(FULL_ISR_COMMIT) || defined(TAIL_JOIN) /* Nothing else reads it. */
+#ifdef TAIL_JOIN
         pending_admission[metadata.leader] = BIT(self);
+#else /* Under QUORUM, only a skip reads it. */
+        pending_admission[metadata.leader] = (metadata.rule == QUORUM -> 0 : BIT(self));
 #endif
         proposal = ADMIT;
         printf("leader %d proposes to admit broker %d\n", metadata.leader, self);
@@ -379,32 +396,50 @@ end:
     }
     :: d_step {
         IS_LEADER(self) && NEXT_RECORD != 0 && CONTAINS(HOLDERS(received, NEXT_RECORD), REQUIRED_REPLICAS) &&
-            COPY_COUNT(COUNTED_REPLICAS(self), NEXT_RECORD) >= image[self].k ->
+            COPY_COUNT(image[self].isr, NEXT_RECORD) >= COPIES(self) &&
+            COPY_COUNT(COUNTED_REPLICAS(self), NEXT_RECORD) >= MIN(COPIES(self), SIZE(COUNTED_REPLICAS(self))) ->
         printf("leader %d commits record %d\n", self, NEXT_RECORD);
         acknowledged = acknowledged | NEXT_RECORD
     }
 #if MAX_REASSIGNMENTS > 0
     :: d_step {
-        CAN_PROPOSE(self) && TARGETS_IN_ISR(self) && CAN_DROP_OLD_REPLICAS ->
+        CAN_COMPLETE && TARGETS_IN_ISR(self) && CAN_DROP_OLD_REPLICAS ->
         proposal = COMPLETE_REASSIGNMENT
     }
 #endif
 #if MAX_REASSIGNMENTS > 0 || MAX_K_CHANGES > 0
     :: d_step {
-        CAN_PROPOSE(self) && recovery_k < image[self].k && CAN_CONFIRM_K ->
+        CAN_COMPLETE && recovery_k < image[self].k && CAN_CONFIRM_K ->
         proposal = CONFIRM_K
     }
 #endif
 
     /* The leader confirms that the former ISR members are superseded. */
     :: d_step {
-        TRACKS_SUPERSEDED && CAN_PROPOSE(self) && (admitted & ~image[self].isr & ~superseded) != 0 && CAN_CONFIRM_K ->
+        TRACKS_SUPERSEDED && CAN_COMPLETE && (admitted & ~image[self].isr & ~superseded) != 0 && CAN_CONFIRM_K ->
         proposal = CONFIRM_K
     }
 
-    /* Leader.proposeHandover, to this follower. Without quorum commit, the direct election covers it. */
+    /* The leader confirms that every ISR member can lead again. */
     :: d_step {
-        IS_QUORUM_COMMIT && !IS_RECOVERING && CAN_ELECT && CAN_PROPOSE(metadata.leader) && HAS(metadata.isr, self) &&
+        CAN_PROPOSE(self) && image[self].rule == LEAVING_QUORUM && HAVE_MEMBERS_CAUGHT_UP &&
+            COPY_COUNT(image[self].isr, HIGH_WATERMARK(OWN_EPOCH)) >= image[self].k ->
+        proposal = CONFIRM_RULE
+    }
+
+#if MAX_RULE_CHANGES > 0
+    /* A handover as release 0.3.0 proposes it, without a wait. It may still be in the network at a change of the rule. */
+    :: d_step {
+        metadata.rule == ALL_MEMBERS && !IS_RECOVERING && CAN_ELECT && CAN_PROPOSE(metadata.leader) &&
+            HAS(metadata.isr, self) && self != metadata.leader ->
+        proposal = HANDOVER;
+        proposed_replica = BIT(self)
+    }
+#endif
+
+    /* Leader.proposeHandover, to this follower. Under ALL_MEMBERS, the direct election covers it. */
+    :: d_step {
+        metadata.rule != ALL_MEMBERS && !IS_RECOVERING && CAN_ELECT && CAN_PROPOSE(metadata.leader) && HAS(metadata.isr, self) &&
             self != metadata.leader && IS_HANDOVER_TARGET_READY ->
         printf("leader %d proposes a handover to broker %d\n", metadata.leader, self);
         pending_handover[metadata.leader] = BIT(self);

@@ -44,20 +44,26 @@
 #define VOTER_SET (admitted & ~superseded)
 #endif
 
-/* Only the answers of ISR members count. The voters without a counted answer must span fewer than k slots. */
+/* QuorumElection: only a process that has been in the ISR counts. The other voters must span fewer slots than a quorum. */
 #ifdef NO_ISR_ANSWER_CHECK
 #define COUNTED_ANSWERS (VOTER_SET & intact)
 #else
-#define COUNTED_ANSWERS metadata.isr
+#define COUNTED_ANSWERS (intact & ~restarted)
 #endif
 #if defined(NO_ELECTION_QUORUM)
-#define ELECTION_K (recovery_k + 1)
+#define ELECTION_K (QUORUM_SIZE(recovery_k) + 1)
 #elif defined(NO_ELECTION_K)
-#define ELECTION_K metadata.k
+#define ELECTION_K QUORUM_SIZE(metadata.k)
 #else
-#define ELECTION_K recovery_k
+#define ELECTION_K QUORUM_SIZE(recovery_k)
 #endif
-#define IS_ISR_QUORUM(answers) (SLOT_COUNT(VOTER_SET & ~((answers) & COUNTED_ANSWERS)) < ELECTION_K)
+#ifdef NO_MEMBER_SUPPORT
+#define HAS_MEMBER_SUPPORT(answers) true
+#else
+#define HAS_MEMBER_SUPPORT(answers) (((answers) & metadata.isr) != 0)
+#endif
+#define IS_ISR_QUORUM(answers) (metadata.rule != ALL_MEMBERS && HAS_MEMBER_SUPPORT(answers) && \
+    SLOT_COUNT(VOTER_SET & ~((answers) & COUNTED_ANSWERS)) < ELECTION_K)
 
 /* RecoveryPolicy.hasAllCopies. `voters` have answered with no higher position than the winner's. */
 #if !defined(FORCED_ELECTIONS)
@@ -76,11 +82,28 @@
 #endif
 
 /* Without quorum commit, only an undetected rollback depends on superseding. Omitting it saves states. */
-#if defined(FULL_ISR_COMMIT) && !defined(UNDETECTED_ROLLBACK)
-#define TRACKS_SUPERSEDED false
-#else
+#define HAS_QUORUM_COMMIT (!IS_FULL_ISR_COMMIT || MAX_RULE_CHANGES > 0)
+#ifdef UNDETECTED_ROLLBACK
 #define TRACKS_SUPERSEDED true
+#else
+#define TRACKS_SUPERSEDED HAS_QUORUM_COMMIT
 #endif
+
+/* PartitionChange.updateCommitRule. */
+#ifdef NO_RULE_CONFIRMATION
+#define RULE_AFTER_QUORUM ALL_MEMBERS
+#else
+#define RULE_AFTER_QUORUM LEAVING_QUORUM
+#endif
+inline update_commit_rule() {
+    if
+    :: IS_RECOVERING
+    :: !IS_RECOVERING && is_quorum_allowed && SIZE(metadata.isr) > QUORUM_SIZE(metadata.k) &&
+        (metadata.targets == 0 || metadata.k >= 2) ->
+        metadata.rule = QUORUM
+    :: else -> metadata.rule = (metadata.rule == QUORUM -> RULE_AFTER_QUORUM : metadata.rule)
+    fi
+}
 
 inline discard_proposal() {
     proposal = 0;
@@ -101,8 +124,11 @@ inline write_change() {
 #else
     recovery_k = (IS_RECOVERING -> recovery_k : MIN(recovery_k, metadata.k));
 #endif
-    printf("controller writes epoch %d, leader %d, ISR %d, replicas %d, targets %d, k %d, recovery k %d\n",
-        metadata.epoch, metadata.leader, metadata.isr, metadata.replicas, metadata.targets, metadata.k, recovery_k);
+    update_commit_rule();
+    restarted = restarted & intact & ~metadata.isr;
+    printf("controller writes epoch %d, leader %d, ISR %d, replicas %d, targets %d, k %d, recovery k %d, rule %d\n",
+        metadata.epoch, metadata.leader, metadata.isr, metadata.replicas, metadata.targets, metadata.k, recovery_k,
+        metadata.rule);
 #ifdef TAIL_JOIN
     complete = complete & metadata.isr;
     unrepaired = unrepaired & admitted;
@@ -150,6 +176,12 @@ inline set_replicas(new_replicas) {
     shared_slot = (SIZE(shared_slot & metadata.replicas) > 1 -> shared_slot & metadata.replicas : 0)
 }
 
+/* PartitionChange.electCandidate. */
+inline set_only_member(winner) {
+    metadata.isr = BIT(winner);
+    metadata.rule = ALL_MEMBERS
+}
+
 /* A leader that left the ISR is replaced in two steps: no leader, then any election. */
 inline check_leader() {
     if
@@ -183,7 +215,8 @@ inline register_broker(broker) {
         check_leader();
         write_change()
     :: else
-    fi
+    fi;
+    restarted = restarted | (HAS_QUORUM_COMMIT -> intact & BIT(broker) : 0)
 #endif
 }
 
@@ -204,6 +237,9 @@ inline accept_proposal() {
     :: proposal == CONFIRM_K ->
         superseded = superseded | (TRACKS_SUPERSEDED -> admitted & ~metadata.isr : 0);
         recovery_k = metadata.k
+    :: proposal == CONFIRM_RULE ->
+        metadata.rule = ALL_MEMBERS;
+        superseded = superseded | (recovery_k == metadata.k -> admitted & ~metadata.isr : 0)
     :: proposal == HANDOVER -> set_leader(SIZE(proposed_replica - 1))
     :: proposal == MARK_COMPLETE ->
         complete = complete | proposed_replica;
@@ -270,6 +306,21 @@ inline change_k(new_k) {
     }
 }
 
+/* The change of the setting, and PartitionControl.applyClusterVersion. */
+inline change_rule() {
+    d_step {
+        rule_change_count < MAX_RULE_CHANGES ->
+        rule_change_count++;
+        is_quorum_allowed = !is_quorum_allowed;
+#ifdef NO_RULE_EPOCH
+        update_commit_rule();
+        up_to_date = 0
+#else
+        write_change()
+#endif
+    }
+}
+
 #define PENDING_REPLICAS(leader) (pending_admission[leader] | pending_handover[leader])
 
 proctype Controller() {
@@ -287,6 +338,9 @@ end:
     :: change_k(1)
     :: change_k(2)
     :: change_k(3)
+#endif
+#if MAX_RULE_CHANGES > 0
+    :: change_rule()
 #endif
 #if MAX_REASSIGNMENTS > 0
     :: reassign(INITIAL_REPLICAS)
@@ -333,9 +387,9 @@ end:
 #endif
 
 #ifdef NO_HANDOVER_PROPOSAL
-#define CAN_ELECT_DIRECTLY (!IS_QUORUM_COMMIT || !IS_RECOVERING)
+#define CAN_ELECT_DIRECTLY (metadata.rule == ALL_MEMBERS || !IS_RECOVERING)
 #else
-#define CAN_ELECT_DIRECTLY (!IS_QUORUM_COMMIT)
+#define CAN_ELECT_DIRECTLY (metadata.rule == ALL_MEMBERS)
 #endif
 
 /* NO_ELECTION_FENCE disables the recovery rule, so that its counterexample uses the election within the ISR. */
@@ -358,10 +412,13 @@ end:
         write_change()
     }
 
-    /* With quorum commit, the highest position among the answers of ISR members leads. The ISR stays. */
+    /* QuorumElection. The ISR stays, unless the winner has left it. */
     :: d_step {
-        IS_QUORUM_COMMIT && IS_RECOVERING && CAN_ELECT && HAS(answered & metadata.isr, broker) &&
-            IS_ISR_QUORUM(ISR_VOTERS(broker)) ->
+        IS_RECOVERING && CAN_ELECT && HAS(answered & COUNTED_ANSWERS, broker) && IS_ISR_QUORUM(ISR_VOTERS(broker)) ->
+        if
+        :: !HAS(metadata.isr, broker) -> set_only_member(broker)
+        :: else
+        fi;
         set_leader(broker);
         write_change()
     }
@@ -380,7 +437,7 @@ end:
             (IS_QUORUM(VOTERS(broker)) || HAS_ALL_COPIES(LOWER_VOTERS(broker))) ->
         admitted = admitted | BIT(broker);
         intact = intact | BIT(broker);
-        metadata.isr = BIT(broker);
+        set_only_member(broker);
         set_leader(broker);
         write_change()
     }
@@ -397,7 +454,7 @@ end:
         intact = BIT(broker);
         revoked = admitted & ~BIT(broker);
 #endif
-        metadata.isr = BIT(broker);
+        set_only_member(broker);
         set_leader(broker);
         forced_epoch = metadata.epoch;
         write_change()

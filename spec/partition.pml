@@ -14,9 +14,9 @@
 
 /* ReplicaSet.isConfirmedBy: the followers whose responses confirm the end of the log of `broker`. */
 #ifdef NO_CONFIRMATION_QUORUM
-#define CONFIRMATION_COUNT(broker) (image[broker].k - 1)
+#define CONFIRMATION_COUNT(broker) (COPIES(broker) - 1)
 #else
-#define CONFIRMATION_COUNT(broker) image[broker].k
+#define CONFIRMATION_COUNT(broker) COPIES(broker)
 #endif
 #ifdef NO_REASSIGNMENT_CONFIRMATION
 #define CONFIRMING_REPLICAS(broker) image[broker].isr
@@ -24,11 +24,27 @@
 #define CONFIRMING_REPLICAS(broker) COUNTED_REPLICAS(broker)
 #endif
 #ifdef NO_TARGET_CONFIRMATION
-#define REQUIRED_CONFIRMATIONS(broker) 0
+#define REQUIRED_CONFIRMATIONS(broker) (image[broker].rule == QUORUM -> 0 : REQUIRED_MEMBERS(broker))
 #else
-#define REQUIRED_CONFIRMATIONS(broker) \
-    (IS_QUORUM_COMMIT -> pending_handover[broker] : image[broker].isr | pending_admission[broker])
+#define REQUIRED_CONFIRMATIONS(broker) REQUIRED_MEMBERS(broker)
 #endif
+#define CAN_CONFIRM(broker, followers) (IS_LEADER(broker) && CONTAINS(followers, REQUIRED_CONFIRMATIONS(broker)) && \
+    SIZE((followers) & image[broker].isr) >= CONFIRMATION_COUNT(broker) && \
+    SIZE((followers) & CONFIRMING_REPLICAS(broker)) >= MIN(CONFIRMATION_COUNT(broker), SIZE(CONFIRMING_REPLICAS(broker))))
+
+/* Whether `members` includes one of the ServingSets, so that a topic's deletion waits for one of them to apply it. */
+#ifdef NO_FORMER_SERVERS
+#define SERVING_VOTERS metadata.isr
+#else
+#define SERVING_VOTERS VOTER_SET
+#endif
+#ifdef NO_SERVING_QUORUMS
+#define INCLUDES_SERVING_QUORUM(members) false
+#else
+#define INCLUDES_SERVING_QUORUM(members) (metadata.rule != ALL_MEMBERS && \
+    (IS_RECOVERING || HAS(members, metadata.leader)) && SLOT_COUNT((members) & SERVING_VOTERS) >= QUORUM_SIZE(recovery_k))
+#endif
+#define INCLUDES_SERVING_SET(members) (metadata.isr != 0 && CONTAINS(members, metadata.isr) || INCLUDES_SERVING_QUORUM(members))
 
 /* The invariants describe the next election, so they reach one leader and one power loss beyond the bounds. */
 inline check_invariants() {
@@ -36,16 +52,21 @@ inline check_invariants() {
         /* P1, P2: the leader has a position after all acknowledged records. */
         assert(metadata.leader != i || CONTAINS(log[i], acknowledged));
 
-        /* So has every ISR member that could win an election now. */
+        /* So has every replica that could win an election now. */
         voters = 0;
         FOR_EACH_BROKER(j) { voters = voters | (log[j] <= log[i] -> BIT(j) : 0) }
-        assert(!HAS(metadata.isr, i) || IS_QUORUM_COMMIT && !IS_ISR_QUORUM(voters) || CONTAINS(log[i], acknowledged));
+        assert(!HAS(metadata.isr, i) || metadata.rule != ALL_MEMBERS || CONTAINS(log[i], acknowledged));
+        assert(!HAS(COUNTED_ANSWERS, i) || !IS_ISR_QUORUM(voters) || CONTAINS(log[i], acknowledged));
 
         /* So has every leader, deposed or not, whose followers could confirm the end of its log now. */
         voters = 0;
         FOR_EACH_BROKER(j) { voters = voters | (image[j].leader == i && image[j].epoch == image[i].epoch -> BIT(j) : 0) }
-        assert(!IS_LEADER(i) || SIZE(voters & CONFIRMING_REPLICAS(i)) < CONFIRMATION_COUNT(i) ||
-            !CONTAINS(voters, REQUIRED_CONFIRMATIONS(i)) || CONTAINS(log[i], acknowledged));
+        assert(!CAN_CONFIRM(i, voters) || CONTAINS(log[i], acknowledged));
+
+        /* P2: if the topic were deleted now, no leader could serve it with only brokers that the deletion need not await. */
+        for (j : 0 .. BIT(BROKER_COUNT) - 1) {
+            assert(!HAS(j, i) || !CONTAINS(voters, j) || !CAN_CONFIRM(i, j) || INCLUDES_SERVING_SET(j))
+        }
 
         /* P6: if all brokers lost power now, no replica could win the recovery election without them. */
         voters = 0;
@@ -81,6 +102,7 @@ init {
             metadata.isr = INITIAL_REPLICAS;
             metadata.k = MIN(INITIAL_K, SIZE(INITIAL_REPLICAS));
             recovery_k = metadata.k;
+            update_commit_rule();
             FOR_EACH_BROKER(self) {
                 log[self] = MARKER(0);
                 disk[self] = MARKER(0);

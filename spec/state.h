@@ -30,12 +30,28 @@
 #ifndef MAX_SUBSTITUTES
 #define MAX_SUBSTITUTES 0 /* Assignments. One broker must be outside INITIAL_REPLICAS. */
 #endif
+#ifndef MAX_RULE_CHANGES
+#define MAX_RULE_CHANGES 0 /* Of commit.rule. With FULL_ISR_COMMIT, the first one is also the upgrade. */
+#endif
 
-/* Whether a commit needs only k ISR members. FULL_ISR_COMMIT checks the rule that waits for all of them. */
+/* FULL_ISR_COMMIT starts with commit.rule=all. */
 #ifdef FULL_ISR_COMMIT
-#define IS_QUORUM_COMMIT false
+#define IS_FULL_ISR_COMMIT true
 #else
-#define IS_QUORUM_COMMIT true
+#define IS_FULL_ISR_COMMIT false
+#endif
+
+/* CommitRule. */
+#define ALL_MEMBERS 0
+#define QUORUM 1
+#define LEAVING_QUORUM 2
+
+/* PartitionInfo.getRequiredCopyCount. */
+#define QUORUM_SIZE(k) ((k) < 2 -> 2 : (k))
+#ifdef NO_MIN_QUORUM_SIZE
+#define COPIES(broker) image[broker].k
+#else
+#define COPIES(broker) (image[broker].rule == QUORUM -> QUORUM_SIZE(image[broker].k) : image[broker].k)
 #endif
 #ifndef MAX_BYPASSES
 #define MAX_BYPASSES 1 /* With WAL_BYPASS. */
@@ -52,17 +68,20 @@ typedef Image {
     byte replicas;
     byte targets;
     byte isr;
-    byte k
+    byte k;
+    byte rule
 }
 
 /* The controller. */
 Image metadata;
 byte recovery_k;
 byte configured_k = INITIAL_K;
+bool is_quorum_allowed = !IS_FULL_ISR_COMMIT;
 byte original_replicas = INITIAL_REPLICAS; /* The replicas before the current reassignment. */
 byte admitted = INITIAL_REPLICAS;          /* The replicas that have a recorded directory ID. */
 byte intact = INITIAL_REPLICAS;            /* Those that still use that directory. */
 byte superseded;                           /* Those without which each record has k copies. */
+byte restarted;                            /* The replicas whose process has not been in the ISR. */
 byte answered;                             /* The replicas that have answered the current recovery election. */
 byte answer[BROKER_COUNT];
 byte complete = INITIAL_REPLICAS;          /* With TAIL_JOIN: the ISR members that are flagged as complete. */
@@ -96,7 +115,7 @@ byte up_to_date;      /* The brokers that have applied the current partition epo
 byte current_reports; /* The followers whose last report has the current partition epoch and broker epoch. */
 
 /* The proposal in the network, until an epoch in it is outdated. It may be delivered at any time, or never. */
-mtype = { ADMIT, COMPLETE_REASSIGNMENT, CONFIRM_K, MARK_COMPLETE, MARK_INCOMPLETE, RELEASE, HANDOVER };
+mtype = { ADMIT, COMPLETE_REASSIGNMENT, CONFIRM_K, CONFIRM_RULE, MARK_COMPLETE, MARK_INCOMPLETE, RELEASE, HANDOVER };
 mtype proposal;
 byte proposed_isr;
 byte proposed_replica; /* As a set: the replica to flag as complete, to release, or to elect. */
@@ -111,7 +130,7 @@ byte acknowledged;
 /* The replica that lost synced data and is not repaired yet. With TAIL_JOIN, disks fail one at a time. */
 byte unrepaired;
 
-byte record_count, restart_count, disk_fault_count, reassignment_count, k_change_count, substitute_count;
+byte record_count, restart_count, disk_fault_count, reassignment_count, k_change_count, rule_change_count, substitute_count;
 
 /* The slots that have a member in `set`, and those that have all their admitted members in it. */
 #define SLOT_COUNT(set) (SIZE((set) & ~shared_slot) + (((set) & shared_slot) != 0))
@@ -126,5 +145,6 @@ inline copy_image(from, to) {
     to.replicas = from.replicas;
     to.targets = from.targets;
     to.isr = from.isr;
-    to.k = from.k
+    to.k = from.k;
+    to.rule = from.rule
 }
