@@ -17,5 +17,9 @@
       <groupId>io.runflat</groupId>
       <artifactId>runflat-common</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.pcollections</groupId>
+      <artifactId>pcollections</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -116,7 +116,8 @@ final class ActiveController {
                 config.witnessIntervalMs(),
                 writer,
                 partitions,
-                new BrokerProber(transport, loop));
+                new BrokerProber(transport, loop),
+                loop);
         this.responses = new PendingResponses(writer, brokers::getLowestAppliedVersion);
         this.registrations = new BrokerRegistrations(writer, brokers, partitions);
         this.clusterVersion = new ClusterVersionControl(config.nodeId(), config.voters(), writer, transport, loop);

@@ -4,14 +4,15 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import io.runflat.metadata.security.SecurityImage;
 import java.util.Collections;
+import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's metadata at one version. Immutable.
  *
- * <p>Successive images share unchanged {@link TopicInfo} and {@link PartitionInfo} instances, so a reader skips them by
- * reference. A reader may miss intermediate images.
+ * <p>Successive images share unchanged {@link TopicInfo} and {@link PartitionInfo} instances, which
+ * {@link MetadataDelta} skips. A reader may miss intermediate images.
  *
  * @param version increases with every committed change
  * @param tombstones the deleted topics that a broker may still serve, by name
@@ -26,7 +27,11 @@ public record ClusterImage(
         SecurityImage security,
         BrokerOverrides overrides,
         SortedMap<String, MetadataRecord.TopicTombstone> tombstones,
-        int clusterVersion) {
+        int clusterVersion,
+        @Nullable Changes changes) {
+    /** The topics that may differ from those of the image with {@code previousVersion}; see {@link MetadataDelta}. */
+    public record Changes(long previousVersion, List<TopicId> topicIds) {}
+
     public static final ClusterImage EMPTY = new ClusterImage(
             0,
             0,
@@ -37,6 +42,30 @@ public record ClusterImage(
             BrokerOverrides.EMPTY,
             Collections.emptySortedMap(),
             ClusterVersion.INITIAL);
+
+    /** Creates an image whose changes are unknown. */
+    public ClusterImage(
+            long formationId,
+            long version,
+            SortedMap<Integer, BrokerInfo> brokers,
+            SortedMap<TopicId, TopicInfo> topics,
+            SortedMap<String, TopicInfo> topicsByName,
+            SecurityImage security,
+            BrokerOverrides overrides,
+            SortedMap<String, MetadataRecord.TopicTombstone> tombstones,
+            int clusterVersion) {
+        this(
+                formationId,
+                version,
+                brokers,
+                topics,
+                topicsByName,
+                security,
+                overrides,
+                tombstones,
+                clusterVersion,
+                null);
+    }
 
     /** Creates an image of the latest cluster version. */
     public ClusterImage(
@@ -67,6 +96,22 @@ public record ClusterImage(
             SortedMap<TopicId, TopicInfo> topics,
             SortedMap<String, TopicInfo> topicsByName) {
         this(formationId, version, brokers, topics, topicsByName, SecurityImage.EMPTY, BrokerOverrides.EMPTY);
+    }
+
+    /** Ignores {@link #changes}, which depend on the images that a node has created. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof ClusterImage image && listContent().equals(image.listContent());
+    }
+
+    @Override
+    public int hashCode() {
+        return listContent().hashCode();
+    }
+
+    private List<Object> listContent() {
+        return List.of(
+                formationId, version, brokers, topics, topicsByName, security, overrides, tombstones, clusterVersion);
     }
 
     public boolean hasLogSearch() {

@@ -21,6 +21,8 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
 
 /** The result of applying a sequence of records. Owned by one thread, which shares it as {@link ClusterImage}s. */
 public final class MetadataState {
@@ -45,7 +47,12 @@ public final class MetadataState {
     private long nextProducerId;
     private MetadataRecord.@Nullable RunningTime runningTime;
 
-    private ClusterImage lastImage = ClusterImage.EMPTY;
+    private @Nullable List<BrokerInfo> cachedBrokers;
+    private @Nullable PartitionIndex partitionIndex;
+
+    private long imageVersion = ClusterImage.EMPTY.version();
+    private PSortedMap<TopicId, TopicInfo> imageTopics = TreePMap.empty();
+    private PSortedMap<String, TopicInfo> imageTopicsByName = TreePMap.empty();
     private final Set<TopicId> topicsChangedSinceImage = new LinkedHashSet<>();
 
     public static MetadataState create(List<MetadataRecord> records) {
@@ -86,11 +93,13 @@ public final class MetadataState {
 
     private void putBroker(MetadataRecord.Broker broker) {
         brokers.put(broker.info().id(), broker);
+        cachedBrokers = null;
         expectedBrokerIds.remove(broker.info().id());
     }
 
     private void removeBroker(int brokerId) {
         brokers.remove(brokerId);
+        cachedBrokers = null;
         overrides = overrides.replaceValues(brokerId, Map.of());
     }
 
@@ -105,10 +114,13 @@ public final class MetadataState {
 
     private void putPartition(MetadataRecord.Partition record) {
         TopicState topic = getTopic(record.id().topicId());
-        if (record.id().index() == topic.getPartitions().size()) {
+        PartitionInfo previous = topic.setPartition(record.id().index(), record.info());
+        if (previous == null) {
             partitionCount++;
         }
-        topic.setPartition(record.id().index(), record.info());
+        if (partitionIndex != null) {
+            partitionIndex.replacePartition(topic, record.id().index(), previous, record.info());
+        }
         topicsChangedSinceImage.add(topic.getId());
     }
 
@@ -117,7 +129,10 @@ public final class MetadataState {
         topics.remove(topicId);
         topicsByName.remove(topic.getName());
         partitionCount -= topic.getPartitions().size();
-        if (lastImage.topics().containsKey(topicId)) {
+        if (partitionIndex != null) {
+            partitionIndex.removeTopic(topic);
+        }
+        if (imageTopics.containsKey(topicId)) {
             topicsChangedSinceImage.add(topicId);
         } else {
             topicsChangedSinceImage.remove(topicId);
@@ -162,51 +177,59 @@ public final class MetadataState {
         return records;
     }
 
-    /** Shares with the previous image every topic that did not change, and the topic maps if none did. */
+    /**
+     * Takes time in proportion to the brokers and to the changed topics. The rest is shared with the previous image.
+     */
     public ClusterImage createImage(long version) {
         SortedMap<Integer, BrokerInfo> brokerInfos = new TreeMap<>();
         brokers.forEach((id, broker) -> brokerInfos.put(id, broker.info()));
-        SortedMap<TopicId, TopicInfo> byId = lastImage.topics();
-        SortedMap<String, TopicInfo> byName = lastImage.topicsByName();
-        if (!topicsChangedSinceImage.isEmpty()) {
-            byId = new TreeMap<>(byId);
-            byName = new TreeMap<>(byName);
-            copyChangedTopics(byId, byName);
-        }
-        lastImage = new ClusterImage(
+        var changes = new ClusterImage.Changes(imageVersion, List.copyOf(topicsChangedSinceImage));
+        changes.topicIds().forEach(this::updateImageTopic);
+        topicsChangedSinceImage.clear();
+        imageVersion = version;
+        return new ClusterImage(
                 getFormationId(),
                 version,
                 Collections.unmodifiableSortedMap(brokerInfos),
-                Collections.unmodifiableSortedMap(byId),
-                Collections.unmodifiableSortedMap(byName),
+                imageTopics,
+                imageTopicsByName,
                 security.createImage(),
                 overrides,
                 Collections.unmodifiableSortedMap(new TreeMap<>(tombstones)),
-                clusterVersion);
-        return lastImage;
+                clusterVersion,
+                changes);
     }
 
-    /** For rare calls: the image that {@link #createImage} retains would keep every replaced partition on the heap. */
+    /** For rare calls: the topics that {@link #createImage} retains would keep every replaced partition on the heap. */
     public ClusterImage createTransientImage(long version) {
         ClusterImage image = createImage(version);
-        lastImage = ClusterImage.EMPTY;
+        imageVersion = ClusterImage.EMPTY.version();
+        imageTopics = TreePMap.empty();
+        imageTopicsByName = TreePMap.empty();
         topicsChangedSinceImage.addAll(topics.keySet());
         return image;
     }
 
-    private void copyChangedTopics(SortedMap<TopicId, TopicInfo> byId, SortedMap<String, TopicInfo> byName) {
-        for (TopicId topicId : topicsChangedSinceImage) {
-            TopicInfo previous = byId.remove(topicId);
-            if (previous != null) {
-                byName.remove(previous.name(), previous);
-            }
-            TopicState topic = topics.get(topicId);
-            if (topic != null) {
-                byId.put(topicId, topic.getInfo());
-                byName.put(topic.getName(), topic.getInfo());
-            }
+    private void updateImageTopic(TopicId topicId) {
+        TopicState topic = topics.get(topicId);
+        if (topic != null) {
+            imageTopics = imageTopics.plus(topicId, topic.getInfo());
+            imageTopicsByName = imageTopicsByName.plus(topic.getName(), topic.getInfo());
+            return;
         }
-        topicsChangedSinceImage.clear();
+        String name = Objects.requireNonNull(imageTopics.get(topicId)).name();
+        imageTopics = imageTopics.minus(topicId);
+        if (!topicsByName.containsKey(name)) {
+            imageTopicsByName = imageTopicsByName.minus(name);
+        }
+    }
+
+    /** The first call builds the index, so only the state of an active controller has one. */
+    public PartitionIndex getPartitionIndex() {
+        if (partitionIndex == null) {
+            partitionIndex = new PartitionIndex(topics.values());
+        }
+        return partitionIndex;
     }
 
     public long getFormationId() {
@@ -245,9 +268,13 @@ public final class MetadataState {
         return partitionCount;
     }
 
-    /** Returns a copy in ascending order of ID. */
+    /** Returns an immutable list in ascending order of ID. */
     public List<BrokerInfo> getBrokers() {
-        return brokers.values().stream().map(MetadataRecord.Broker::info).toList();
+        if (cachedBrokers == null) {
+            cachedBrokers =
+                    brokers.values().stream().map(MetadataRecord.Broker::info).toList();
+        }
+        return cachedBrokers;
     }
 
     /** See {@link MetadataRecord.ExpectedBrokers}. */

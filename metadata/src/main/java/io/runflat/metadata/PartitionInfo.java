@@ -1,5 +1,7 @@
 package io.runflat.metadata;
 
+import static io.runflat.metadata.ListInterner.internList;
+
 import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
@@ -63,10 +65,15 @@ public record PartitionInfo(
     public static final int MIN_QUORUM_SIZE = 2;
 
     public PartitionInfo {
-        substitutes = Objects.requireNonNullElse(substitutes, List.of());
-        incompleteReplicas = Objects.requireNonNullElse(incompleteReplicas, List.of());
-        supersededReplicas = Objects.requireNonNullElse(supersededReplicas, List.of());
-        deletedPrefixes = Objects.requireNonNullElse(deletedPrefixes, DeletedPrefixes.EMPTY);
+        replicas = internList(replicas);
+        directories = internList(directories);
+        isr = internList(isr);
+        substitutes = internList(Objects.requireNonNullElse(substitutes, List.of()));
+        incompleteReplicas = internList(Objects.requireNonNullElse(incompleteReplicas, List.of()));
+        supersededReplicas = internList(Objects.requireNonNullElse(supersededReplicas, List.of()));
+        if (deletedPrefixes == null || deletedPrefixes.equals(DeletedPrefixes.EMPTY)) {
+            deletedPrefixes = DeletedPrefixes.EMPTY;
+        }
         commitRule = Objects.requireNonNullElse(commitRule, CommitRule.ALL_MEMBERS);
     }
 

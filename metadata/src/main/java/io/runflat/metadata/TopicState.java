@@ -49,13 +49,15 @@ public final class TopicState {
         cachedInfo = null;
     }
 
-    void setPartition(int index, PartitionInfo partition) {
+    /** Returns the replaced partition, or null if {@code index} is the next one. */
+    @Nullable
+    PartitionInfo setPartition(int index, PartitionInfo partition) {
+        cachedInfo = null;
         if (index == partitions.size()) {
             partitions.add(partition);
-        } else {
-            partitions.set(index, partition);
+            return null;
         }
-        cachedInfo = null;
+        return partitions.set(index, partition);
     }
 
     TopicInfo getInfo() {

@@ -1,9 +1,9 @@
 package io.runflat.placement;
 
 import io.runflat.common.DirectoryId;
-import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionIndex;
 import io.runflat.metadata.PartitionInfo;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -78,7 +78,8 @@ public final class ReplicaPlacer {
             nodes.add(node);
             nodesById.put(broker.id(), node);
         }
-        state.forEachPartition(this::countPartition);
+        directoryReplicaCounts.putAll(state.getPartitionIndex().getDirectoryReplicaCounts());
+        state.getPartitionIndex().getAssignmentCounts().forEach(this::countPartitions);
     }
 
     public static List<BrokerInfo> getUncordonedBrokers(MetadataState state) {
@@ -91,22 +92,21 @@ public final class ReplicaPlacer {
         return broker.directories().stream().anyMatch(directory -> broker.isAdmissible(directory.id()));
     }
 
-    private void countPartition(PartitionId partitionId, PartitionInfo partition) {
-        partition.directories().forEach(directoryId -> directoryReplicaCounts.merge(directoryId, 1, Integer::sum));
-        List<Node> replicas = getUncordonedReplicas(partition);
+    private void countPartitions(PartitionIndex.Assignment assignment, int count) {
+        List<Node> replicas = getUncordonedNodes(assignment.replicas());
         for (int index = 0; index < replicas.size(); index++) {
             Node leader = replicas.getFirst();
             Node node = replicas.get(index);
-            node.replicaCount++;
-            leader.leaderCount += index == 0 ? 1 : 0;
-            leader.firstPartitionCount += index == 0 && partitionId.index() == 0 ? 1 : 0;
-            leader.followerCounts[node.ringIndex] += index > 0 ? 1 : 0;
-            leader.successorCounts[node.ringIndex] += index == 1 ? 1 : 0;
+            node.replicaCount += count;
+            leader.leaderCount += index == 0 ? count : 0;
+            leader.firstPartitionCount += index == 0 && assignment.isFirstPartition() ? count : 0;
+            leader.followerCounts[node.ringIndex] += index > 0 ? count : 0;
+            leader.successorCounts[node.ringIndex] += index == 1 ? count : 0;
         }
     }
 
-    private List<Node> getUncordonedReplicas(PartitionInfo partition) {
-        return partition.getAssignedReplicas().stream()
+    private List<Node> getUncordonedNodes(List<Integer> brokerIds) {
+        return brokerIds.stream()
                 .filter(nodesById::containsKey)
                 .map(this::getNode)
                 .toList();
@@ -122,7 +122,7 @@ public final class ReplicaPlacer {
             node.topicFollowerCounts.clear();
         }
         for (PartitionInfo partition : existing) {
-            List<Node> replicas = getUncordonedReplicas(partition);
+            List<Node> replicas = getUncordonedNodes(partition.getAssignedReplicas());
             replicas.stream().findFirst().ifPresent(leader -> leader.topicLeaderCount++);
             replicas.forEach(node -> node.topicLoad++);
         }

@@ -33,9 +33,6 @@ public final class SubstitutePlacer {
     private final Map<Assignment, Integer> substituteCounts = new HashMap<>();
     private final Map<Integer, List<BrokerInfo>> neighborsByBroker = new HashMap<>();
 
-    /** By broker ID, with substitutes. Computed on first use, because most passes have no candidate. */
-    private final Map<Integer, Integer> replicaCounts = new HashMap<>();
-
     /** {@code partitions} includes every partition that has a substitute. */
     public SubstitutePlacer(MetadataState state, Collection<PartitionInfo> partitions) {
         this.state = state;
@@ -61,22 +58,12 @@ public final class SubstitutePlacer {
                 .orElse(NO_BROKER);
         if (selectedId != NO_BROKER) {
             countSubstitute(selectedId, role);
-            if (!partition.replicas().contains(selectedId)) {
-                countReplica(selectedId);
-            }
         }
         return selectedId;
     }
 
     private boolean hasReplicaCapacity(int brokerId) {
-        if (replicaCounts.isEmpty()) {
-            state.forEachPartition((_, partition) -> partition.replicas().forEach(this::countReplica));
-        }
-        return replicaCounts.getOrDefault(brokerId, 0) < BrokerHeap.getMaxReplicaCount(state, brokerId);
-    }
-
-    private void countReplica(int brokerId) {
-        replicaCounts.merge(brokerId, 1, Integer::sum);
+        return state.getPartitionIndex().getReplicaCount(brokerId) < BrokerHeap.getMaxReplicaCount(state, brokerId);
     }
 
     private void countSubstitute(int brokerId, Role role) {

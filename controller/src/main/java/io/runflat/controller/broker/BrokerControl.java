@@ -2,6 +2,7 @@ package io.runflat.controller.broker;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.control.log.MetadataWriter;
 import io.runflat.control.protocol.DescribeQuorumRequest;
@@ -16,8 +17,10 @@ import io.runflat.metadata.MetadataState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,10 +42,12 @@ public final class BrokerControl {
     private final MetadataState state;
     private final PartitionControl partitions;
     private final BrokerProber prober;
+    private final EventLoop loop;
     private final ImpairmentControl impairments;
     private final SortedMap<Integer, BrokerSession> sessions = new TreeMap<>();
     private long witnessAgeMs;
     private long lastFencingVersion;
+    private boolean closed;
 
     /** Grants every unfenced broker a fresh session. */
     public BrokerControl(
@@ -50,13 +55,15 @@ public final class BrokerControl {
             long witnessIntervalMs,
             MetadataWriter writer,
             PartitionControl partitions,
-            BrokerProber prober) {
+            BrokerProber prober,
+            EventLoop loop) {
         this.sessionTimeoutMs = sessionTimeoutMs;
         this.witnessIntervalMs = witnessIntervalMs;
         this.writer = writer;
         this.state = writer.getState();
         this.partitions = partitions;
         this.prober = prober;
+        this.loop = loop;
         this.impairments = new ImpairmentControl(state, this::getSession, this::writeImpairment);
         for (BrokerInfo broker : state.getBrokers()) {
             sessions.put(broker.id(), new BrokerSession(broker.fenced(), writer.getWrittenVersion()));
@@ -145,7 +152,7 @@ public final class BrokerControl {
                     shuttingDown,
                     directories);
             writeBroker(broker, directories, fenced, shuttingDown);
-            partitions.reconcileBroker(broker.id());
+            partitions.reconcileBrokers(Set.of(broker.id()));
         }
         return true;
     }
@@ -168,7 +175,8 @@ public final class BrokerControl {
             prober.startProbe(state.getRegistration(brokerId), () -> {
                 CodeProbes.recordHit("controller.fenced_by_probe");
                 session.markProcessEnded();
-                expireSession(brokerId, "its process has ended");
+                // The probes of a failed rack end together.
+                loop.execute(this::expireEndedSessions);
             });
         }
     }
@@ -180,11 +188,12 @@ public final class BrokerControl {
             session.advanceStallTimers(elapsedMs, state.getBroker(brokerId), expectedVersion);
         });
         long timeoutMs = computeSessionTimeoutMs();
+        SortedMap<Integer, String> expiryReasons = new TreeMap<>();
         sessions.forEach((brokerId, session) -> {
             long idleTimeMs = session.getIdleTimeMs();
             if (!session.isExpired() && idleTimeMs >= timeoutMs) {
                 CodeProbes.recordHit("controller.fenced_by_timeout");
-                expireSession(
+                expiryReasons.put(
                         brokerId,
                         session.isMetadataStalled()
                                 ? "it stays at metadata version " + session.getAppliedVersion()
@@ -194,6 +203,7 @@ public final class BrokerControl {
                 probeBroker(brokerId);
             }
         });
+        expireSessions(expiryReasons);
         impairments.advanceTime(elapsedMs);
         witnessAgeMs += elapsedMs;
         if (witnessAgeMs >= witnessIntervalMs && !writer.isBatchLarge()) {
@@ -229,17 +239,33 @@ public final class BrokerControl {
         return versions.length == 0 ? 0 : versions[versions.length / 2];
     }
 
-    private void expireSession(int brokerId, String reason) {
-        BrokerSession session = getSession(brokerId);
-        session.markExpired();
-        prober.cancelProbe(brokerId);
-        BrokerInfo broker = state.getBroker(brokerId);
-        if (!broker.fenced()) {
-            LOG.info("Fencing broker {} in epoch {}: {}", brokerId, broker.epoch(), reason);
-            writeBroker(broker, broker.directories(), true, broker.shuttingDown());
-            partitions.reconcileBroker(brokerId);
+    private void expireEndedSessions() {
+        SortedMap<Integer, String> reasons = new TreeMap<>();
+        sessions.forEach((brokerId, session) -> {
+            if (!closed && session.hasProcessEnded() && !session.isExpired()) {
+                reasons.put(brokerId, "its process has ended");
+            }
+        });
+        expireSessions(reasons);
+    }
+
+    /** Fences the brokers in one decision, which changes each partition once and elects none of them. */
+    private void expireSessions(SortedMap<Integer, String> reasons) {
+        Set<Integer> fencedIds = new TreeSet<>();
+        reasons.forEach((brokerId, reason) -> {
+            getSession(brokerId).markExpired();
+            prober.cancelProbe(brokerId);
+            BrokerInfo broker = state.getBroker(brokerId);
+            if (!broker.fenced()) {
+                LOG.info("Fencing broker {} in epoch {}: {}", brokerId, broker.epoch(), reason);
+                writeBroker(broker, broker.directories(), true, broker.shuttingDown());
+                fencedIds.add(brokerId);
+            }
+        });
+        if (!fencedIds.isEmpty()) {
+            partitions.reconcileBrokers(fencedIds);
             lastFencingVersion = writer.getWrittenVersion();
-            session.setRequiredVersion(lastFencingVersion);
+            fencedIds.forEach(brokerId -> getSession(brokerId).setRequiredVersion(lastFencingVersion));
         }
     }
 
@@ -263,7 +289,7 @@ public final class BrokerControl {
 
     private void writeImpairment(BrokerInfo broker, @Nullable Impairment impairment) {
         writeBroker(broker, broker.directories(), broker.fenced(), broker.shuttingDown(), impairment);
-        partitions.reconcileBroker(broker.id());
+        partitions.reconcileBrokers(Set.of(broker.id()));
     }
 
     private void writeBroker(
@@ -324,5 +350,6 @@ public final class BrokerControl {
 
     public void close() {
         prober.close();
+        closed = true;
     }
 }

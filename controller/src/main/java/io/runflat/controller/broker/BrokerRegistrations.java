@@ -107,10 +107,7 @@ public final class BrokerRegistrations {
         if (!EpochChecks.isCurrentIncarnation(state, brokerId, request.brokerEpoch())) {
             return new Outcome(ControllerError.STALE_BROKER_EPOCH, "Broker " + brokerId + " has registered again");
         }
-        long replicaCount = state.getTopics().stream()
-                .flatMap(topic -> topic.getPartitions().stream())
-                .filter(partition -> partition.replicas().contains(brokerId))
-                .count();
+        int replicaCount = state.getPartitionIndex().getReplicaCount(brokerId);
         if (replicaCount > 0) {
             return new Outcome(
                     ControllerError.INVALID_REQUEST,

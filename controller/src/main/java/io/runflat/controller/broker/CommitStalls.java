@@ -6,8 +6,8 @@ import io.runflat.control.protocol.HealthReport;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
-import io.runflat.metadata.TopicState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,16 +46,26 @@ final class CommitStalls {
     }
 
     List<PartitionId> findStalledPartitions() {
+        List<Integer> suspectIds = state.getBrokers().stream()
+                .filter(this::hasStallSymptom)
+                .map(BrokerInfo::id)
+                .toList();
         List<PartitionId> stalledIds = new ArrayList<>();
-        for (TopicState topic : state.getTopics()) {
-            for (int index = 0; index < topic.getPartitions().size(); index++) {
-                PartitionId partitionId = new PartitionId(topic.getId(), index);
-                if (isStalled(partitionId, topic.getPartitions().get(index))) {
-                    stalledIds.add(partitionId);
-                }
+        state.getPartitionIndex().createSelection().addReplicasOf(suspectIds).forEach((partitionId, partition) -> {
+            if (isStalled(partitionId, partition)) {
+                stalledIds.add(partitionId);
             }
-        }
+        });
+        Collections.sort(stalledIds);
         return stalledIds;
+    }
+
+    /** Every stalled partition has a replica on such a broker. */
+    private boolean hasStallSymptom(BrokerInfo broker) {
+        return reportedPartitions.containsKey(broker.id())
+                || !unreachablePeers.getOrDefault(broker.id(), Set.of()).isEmpty()
+                || broker.directories().stream()
+                        .anyMatch(directory -> getSession.apply(broker.id()).isWalStalled(directory.id()));
     }
 
     private boolean isStalled(PartitionId partitionId, PartitionInfo partition) {

@@ -67,11 +67,14 @@ final class LoadDelay {
             replicationDelayMs = outlier.delayMs();
             remainingMs = RETENTION_MS;
         } else if (outlier.impairment() == Impairment.SLOW_NETWORK) {
-            state.forEachPartition((partitionId, partition) -> {
-                if (partition.leader() == demotedBrokerId) {
-                    movedPartitionIds.add(partitionId);
-                }
-            });
+            state.getPartitionIndex()
+                    .createSelection()
+                    .addReplicasOf(List.of(demotedBrokerId))
+                    .forEach((partitionId, partition) -> {
+                        if (partition.leader() == demotedBrokerId) {
+                            movedPartitionIds.add(partitionId);
+                        }
+                    });
         }
     }
 

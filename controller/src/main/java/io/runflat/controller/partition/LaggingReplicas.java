@@ -2,6 +2,7 @@ package io.runflat.controller.partition;
 
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionIndex.Condition;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
 import java.util.HashMap;
@@ -15,7 +16,7 @@ import java.util.Set;
  * the log.
  */
 final class LaggingReplicas {
-    /** A scan visits every partition. */
+    /** A scan visits every under-replicated partition. */
     private static final long MAX_SCAN_INTERVAL_MS = 10_000;
 
     private static final int MIN_SCANS_PER_GRACE_PERIOD = 10;
@@ -41,9 +42,12 @@ final class LaggingReplicas {
         }
     }
 
-    /** Returns whether the last scan found a replica that has lagged for the return delay and the grace period. */
-    boolean hasOverdueReplicas() {
-        return !overdueBrokerIds.isEmpty();
+    /**
+     * Returns the partitions of the replicas that had lagged for the return delay and the grace period at the last
+     * scan.
+     */
+    Set<PartitionId> getOverduePartitions() {
+        return overdueBrokerIds.keySet();
     }
 
     /** Returns the brokers of those replicas of the partition, unless they have stopped lagging since that scan. */
@@ -60,21 +64,22 @@ final class LaggingReplicas {
         Map<Replica, Long> previousDurationsMs = lagDurationsMs;
         lagDurationsMs = new HashMap<>();
         overdueBrokerIds = new HashMap<>();
-        state.forEachPartition((partitionId, partition) -> {
-            if (partition.isr().size() == partition.replicas().size()) {
-                return;
-            }
-            for (int brokerId : partition.getAssignedReplicas()) {
-                if (isLagging(partitionId, partition, brokerId)) {
-                    Replica replica = new Replica(partitionId, brokerId);
-                    Long previousMs = previousDurationsMs.get(replica);
-                    // The outage of a replica that already has a substitute measures its return.
-                    if (previousMs != null || partition.getSlotMembers(brokerId).size() == 1) {
-                        recordLag(replica, previousMs == null ? 0 : previousMs + scanAgeMs);
+        state.getPartitionIndex()
+                .createSelection()
+                .addMatches(Condition.UNDER_REPLICATED)
+                .forEach((partitionId, partition) -> {
+                    for (int brokerId : partition.getAssignedReplicas()) {
+                        if (isLagging(partitionId, partition, brokerId)) {
+                            Replica replica = new Replica(partitionId, brokerId);
+                            Long previousMs = previousDurationsMs.get(replica);
+                            // The outage of a replica that already has a substitute measures its return.
+                            if (previousMs != null
+                                    || partition.getSlotMembers(brokerId).size() == 1) {
+                                recordLag(replica, previousMs == null ? 0 : previousMs + scanAgeMs);
+                            }
+                        }
                     }
-                }
-            }
-        });
+                });
     }
 
     private void recordLag(Replica replica, long durationMs) {

@@ -9,6 +9,7 @@ import io.runflat.control.log.MetadataWriter;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionIndex.Condition;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
 import io.runflat.metadata.ServingSets;
@@ -18,6 +19,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -58,11 +60,11 @@ public final class PartitionControl {
         this.state = writer.getState();
         this.policy = new LeadershipPolicy(state);
         this.substitutes = new SubstituteControl(substituteConfig, state, policy, this::writeChange);
-        state.forEachPartition((partitionId, partition) -> {
-            if (partition.handoverTarget() != NO_BROKER) {
-                handovers.put(partitionId, new Handover(writer.getWrittenVersion(), handovers.isEmpty()));
-            }
-        });
+        state.getPartitionIndex()
+                .createSelection()
+                .addMatches(Condition.HAS_HANDOVER)
+                .forEach((partitionId, _) ->
+                        handovers.put(partitionId, new Handover(writer.getWrittenVersion(), handovers.isEmpty())));
     }
 
     LeadershipPolicy getPolicy() {
@@ -203,13 +205,13 @@ public final class PartitionControl {
     }
 
     /**
-     * Called after the broker's condition changed. Substitutes come first, so that a stopping replica waits for its
-     * own.
+     * Called after the conditions of the brokers changed. Substitutes come first, so that a stopping replica waits for
+     * its own.
      */
-    public void reconcileBroker(int brokerId) {
+    public void reconcileBrokers(Set<Integer> brokerIds) {
         substitutes.handleBrokerChange();
-        state.forEachPartition((partitionId, partition) -> {
-            if (partition.isr().contains(brokerId)) {
+        state.getPartitionIndex().createSelection().addReplicasOf(brokerIds).forEach((partitionId, partition) -> {
+            if (!Collections.disjoint(brokerIds, partition.isr())) {
                 writeChange(partitionId, new PartitionChange(partition));
             }
         });
@@ -219,13 +221,16 @@ public final class PartitionControl {
      * A restarted broker has lost what was only in its memory, so it leaves even an ISR of which it is the last member.
      */
     public void removeFromAllIsrs(int brokerId) {
-        state.forEachPartition((partitionId, partition) -> {
-            if (partition.isr().contains(brokerId)) {
-                PartitionChange change = new PartitionChange(partition);
-                change.removeFromIsr(brokerId);
-                writeChange(partitionId, change);
-            }
-        });
+        state.getPartitionIndex()
+                .createSelection()
+                .addReplicasOf(Set.of(brokerId))
+                .forEach((partitionId, partition) -> {
+                    if (partition.isr().contains(brokerId)) {
+                        PartitionChange change = new PartitionChange(partition);
+                        change.removeFromIsr(brokerId);
+                        writeChange(partitionId, change);
+                    }
+                });
     }
 
     /** An unresponsive leader keeps its partitions until it is fenced; see {@link PreferredElections#advanceTime}. */

@@ -8,19 +8,25 @@ import io.runflat.control.protocol.ElectLeadersRequest;
 import io.runflat.control.protocol.Outcome;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.controller.validation.RejectionException;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.placement.ReplicaPlacer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntToLongFunction;
 
 /**
  * Hands leadership back to the preferred replicas, on request or in paced batches. A broker's batches start with one
- * partition and grow, because a restarted JVM interprets its produce and fetch code until that is compiled.
+ * unit and grow, because a restarted JVM interprets its produce and fetch code until that is compiled.
  */
 public final class PreferredElections {
-    private static final int MAX_BATCH_SIZE = 50;
+    private static final int MAX_BATCH_UNITS = 50;
+
+    /** A unit is one partition per this many replicas of the broker, so that more partitions take no more batches. */
+    private static final int REPLICAS_PER_BATCH_UNIT = 3_000;
 
     /** A batch grows by one for this many earlier handovers to the same broker. */
     private static final int HANDOVERS_PER_INCREMENT = 8;
@@ -44,7 +50,7 @@ public final class PreferredElections {
     private long deferralMs;
 
     /** By broker, since the last batch that had nothing for it. */
-    private final Map<Integer, Integer> earlierHandoverCounts = new HashMap<>();
+    private Map<Integer, Integer> earlierHandoverCounts = Map.of();
 
     /** {@code brokerLiveMs} returns the time since a broker's session started or last expired. */
     public PreferredElections(
@@ -76,26 +82,43 @@ public final class PreferredElections {
     }
 
     private void startBatch() {
-        long requiredLiveMs = REQUIRED_LIVE_INTERVALS * batchIntervalMs;
         Map<Integer, Integer> handoverCounts = new HashMap<>();
-        state.forEachPartition((partitionId, partition) -> {
-            int preferred = partition.replicas().getFirst();
-            if (preferred != partition.leader()
-                    && partition.handoverTarget() == NO_BROKER
-                    && partition.targetReplicas().isEmpty()
-                    && isHealthyIsrMember(partition, preferred)
-                    && brokerLiveMs.applyAsLong(preferred) >= requiredLiveMs
-                    && handoverCounts.getOrDefault(preferred, 0) < getBatchSize(preferred)) {
-                handoverCounts.merge(preferred, 1, Integer::sum);
-                startHandover(partitionId, partition, preferred);
+        for (BrokerInfo broker : state.getBrokers()) {
+            if (ReplicaPlacer.isAvailable(broker)
+                    && brokerLiveMs.applyAsLong(broker.id()) >= REQUIRED_LIVE_INTERVALS * batchIntervalMs) {
+                List<PartitionId> batch = selectBatch(broker.id());
+                batch.forEach(partitionId -> startHandover(partitionId, getPartition(partitionId), broker.id()));
+                if (!batch.isEmpty()) {
+                    handoverCounts.put(broker.id(), earlierHandoverCounts.getOrDefault(broker.id(), 0) + batch.size());
+                }
             }
-        });
-        earlierHandoverCounts.keySet().retainAll(handoverCounts.keySet());
-        handoverCounts.forEach((brokerId, count) -> earlierHandoverCounts.merge(brokerId, count, Integer::sum));
+        }
+        earlierHandoverCounts = handoverCounts;
+    }
+
+    private List<PartitionId> selectBatch(int brokerId) {
+        return state.getPartitionIndex()
+                .createSelection()
+                .addPreferredFollowersOf(brokerId)
+                .streamIds()
+                .filter(partitionId -> {
+                    PartitionInfo partition = getPartition(partitionId);
+                    return partition.handoverTarget() == NO_BROKER
+                            && partition.targetReplicas().isEmpty()
+                            && isHealthyIsrMember(partition, brokerId);
+                })
+                .limit(getBatchSize(brokerId))
+                .toList();
     }
 
     private int getBatchSize(int brokerId) {
-        return Math.min(MAX_BATCH_SIZE, 1 + earlierHandoverCounts.getOrDefault(brokerId, 0) / HANDOVERS_PER_INCREMENT);
+        int unitSize = Math.max(1, state.getPartitionIndex().getReplicaCount(brokerId) / REPLICAS_PER_BATCH_UNIT);
+        int addedCount = earlierHandoverCounts.getOrDefault(brokerId, 0) / HANDOVERS_PER_INCREMENT;
+        return Math.min(MAX_BATCH_UNITS * unitSize, unitSize + addedCount);
+    }
+
+    private PartitionInfo getPartition(PartitionId partitionId) {
+        return Objects.requireNonNull(state.findPartition(partitionId));
     }
 
     public ElectLeadersRequest.Result electPreferredLeader(ElectLeadersRequest.Target target, boolean dryRun) {

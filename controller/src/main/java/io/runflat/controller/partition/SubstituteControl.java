@@ -3,9 +3,9 @@ package io.runflat.controller.partition;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionIndex.Condition;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +31,6 @@ final class SubstituteControl {
     private final BiConsumer<PartitionId, PartitionChange> changeWriter;
     private final ReplicaOutages outages;
     private final LaggingReplicas laggingReplicas;
-    private boolean mayHaveSubstitutes = true;
     private Set<Integer> replacedBrokerIds = Set.of();
     private int affectedPartitionCount;
     private long passAgeMs;
@@ -68,7 +67,6 @@ final class SubstituteControl {
         passAgeMs = 0;
         Map<PartitionId, PartitionInfo> partitions = collectAffectedPartitions();
         affectedPartitionCount = partitions.size();
-        mayHaveSubstitutes = !partitions.isEmpty();
         SubstitutePolicy policy = new SubstitutePolicy(config, state, outages, leadership, partitions.values());
         partitions.forEach((partitionId, partition) -> {
             PartitionChange change = new PartitionChange(partition);
@@ -103,16 +101,19 @@ final class SubstituteControl {
                 .map(BrokerInfo::id)
                 .collect(Collectors.toSet());
         Map<PartitionId, PartitionInfo> partitions = new LinkedHashMap<>();
-        if (mayHaveSubstitutes || !unhealthyBrokerIds.isEmpty() || laggingReplicas.hasOverdueReplicas()) {
-            state.forEachPartition((partitionId, partition) -> {
-                if (!partition.substitutes().isEmpty()
-                        || !Collections.disjoint(unhealthyBrokerIds, partition.replicas())
-                        || !laggingReplicas
-                                .findOverdueBrokerIds(partitionId, partition)
-                                .isEmpty()) {
-                    partitions.put(partitionId, partition);
-                }
-            });
+        state.getPartitionIndex()
+                .createSelection()
+                .addMatches(Condition.HAS_SUBSTITUTES)
+                .addReplicasOf(unhealthyBrokerIds)
+                .forEach(partitions::put);
+        for (PartitionId partitionId : laggingReplicas.getOverduePartitions()) {
+            PartitionInfo partition = state.findPartition(partitionId);
+            if (partition != null
+                    && !laggingReplicas
+                            .findOverdueBrokerIds(partitionId, partition)
+                            .isEmpty()) {
+                partitions.put(partitionId, partition);
+            }
         }
         return partitions;
     }

@@ -5,9 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
-import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
-import io.runflat.metadata.TopicState;
 import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.QuotaKey;
 import io.runflat.metadata.security.ScramCredential;
@@ -47,13 +45,13 @@ public final class ClusterCapacity {
             limitBytes = Math.min(limitBytes, BrokerHeap.getHeapBytes(state, broker.id()) / BROKER_HEAP_DIVISOR);
         }
         maxMetadataBytes = limitBytes;
-        for (TopicState topic : state.getTopics()) {
-            metadataBytes += estimateTopic(topic.getName(), topic.getConfig());
-            for (PartitionInfo partition : topic.getPartitions()) {
-                metadataBytes += estimatePartitions(1, partition.replicas().size());
-                partition.replicas().forEach(id -> replicaCounts.merge(id, 1, Integer::sum));
-            }
+        for (BrokerInfo broker : state.getBrokers()) {
+            int replicaCount = state.getPartitionIndex().getReplicaCount(broker.id());
+            replicaCounts.put(broker.id(), replicaCount);
+            metadataBytes += (long) REPLICA_BYTES * replicaCount;
         }
+        metadataBytes += (long) PARTITION_BYTES * state.getPartitionCount();
+        state.getTopics().forEach(topic -> metadataBytes += estimateTopic(topic.getName(), topic.getConfig()));
         state.getTombstones()
                 .forEach(tombstone -> metadataBytes += estimateTopic(tombstone.name(), TopicConfig.DEFAULT));
         state.getSecurity().getAcls().forEach(acl -> metadataBytes += estimateAcl(acl));
