@@ -45,4 +45,18 @@ The tie at exactly half goes to the running cluster: two racks keep their failov
 
 A broker cannot prove after a restart that it never applied its stored version. If an unwitnessed entry is lost, such a broker is still refused, although nothing depends on that entry.
 
-The model has one history and no terms. A peer that has kept running reports the brokers of its applied entries, so the gate asks the previous set if that peer's last, unapplied entries change the registered brokers.
+## Uncommitted entries at the gate
+
+The first model had one history and no terms, so it could not have a deposed leader. The gate takes the log with the highest position, which can end in entries that a later term discarded. Two fault tests on real processes lost 100 acknowledged records each with one old disk. With terms, the model shows both, and a third case that no test had found.
+
+| Trusted wrongly | Failure | Rule | Variant |
+|---|---|---|---|
+| The version number | Two uncommitted entries stand for the first two versions of the next term | The log must contain the brokers' stamps | `NO_STAMP_CHECK` |
+| The brokers at the log's end | An uncommitted removal lets 2 of [1, 2, 3] open the gate, while 3 and 4 were the witnesses. Uncommitted registrations do the same | More than half of every set since the last proven commit | `NO_UNCOMMITTED_SETS` |
+| A follower's match of an entry from an earlier term | All three have the entry, but one lacks the start of the leader's term. An old disk with an uncommitted entry of a term in between then has the higher position | A follower counts once it has an entry of the leader's term, as in Raft's commit rule | `NO_WITNESS_TERM` |
+
+A running deposed controller reports the same sets as a recovered one, from its applied entries on. The next entry proves a commit, so the earlier set is needed only briefly.
+
+A broker's matching stamp would also prove a commit, and could spare a set. It was not used, because a pruned or accepted stamp matches without a proof.
+
+The cost: a broker with a stamp of another history now keeps the gate closed until all controllers answer. Before, it did only while its version was higher.

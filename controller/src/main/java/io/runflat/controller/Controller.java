@@ -166,12 +166,14 @@ public final class Controller {
 
     private void reportBrokerToLog(Heartbeat heartbeat) {
         Heartbeat.BrokerStatus broker = heartbeat.broker();
-        if (broker != null) {
+        Heartbeat.BrokerHistory history = heartbeat.history();
+        if (history != null) {
             log.addBrokerReport(new MetadataLog.BrokerReport(
-                    broker.brokerId(), heartbeat.formationId(), heartbeat.knownVersion(), broker.position()));
-        } else if (heartbeat.history() != null) {
-            log.addBrokerReport(new MetadataLog.BrokerReport(
-                    heartbeat.history().brokerId(), heartbeat.formationId(), heartbeat.knownVersion(), Position.NONE));
+                    history.brokerId(),
+                    heartbeat.formationId(),
+                    heartbeat.knownVersion(),
+                    broker == null ? Position.NONE : broker.position(),
+                    history.stamps()));
         }
     }
 

@@ -42,9 +42,13 @@ class DivergedHistoryTest {
         cluster.startBroker(1, cluster.getBroker(1).directory.createCopy());
         cluster.scheduler.runForMs(500);
 
-        assertThat(cluster.log.getMember(SECOND_CONTROLLER).reports.get(1))
+        MetadataLog.BrokerReport report =
+                cluster.log.getMember(SECOND_CONTROLLER).reports.get(1);
+        assertThat(report)
                 .isEqualTo(new MetadataLog.BrokerReport(
-                        1, image.formationId(), image.version(), MetadataLog.Position.NONE));
+                        1, image.formationId(), image.version(), MetadataLog.Position.NONE, report.stamps()));
+        assertThat(report.stamps())
+                .anyMatch(stamp -> stamp.version() == image.version() && stamp.branchId() != VersionStamp.NO_BRANCH_ID);
     }
 
     @Test

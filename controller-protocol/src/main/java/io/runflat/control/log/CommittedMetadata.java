@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,15 +158,19 @@ public final class CommittedMetadata {
      * two leaders may each have computed an entry with the same version.
      */
     public boolean applyEntry(Position entryPosition, byte[] bytes) {
-        return applyEntry(entryPosition, bytes, state::applyRecord);
+        return applyEntry(entryPosition, bytes, state::applyRecord, this::listBrokerIds);
     }
 
-    private boolean applyEntry(Position entryPosition, byte[] bytes, Consumer<MetadataRecord> applyRecord) {
+    private boolean applyEntry(
+            Position entryPosition,
+            byte[] bytes,
+            Consumer<MetadataRecord> applyRecord,
+            Supplier<List<Integer>> listBrokerIds) {
         Entry entry = resolveEntry(bytes);
         if (entry.term() != entryPosition.term() || entry.version() != version + 1) {
             return false;
         }
-        WitnessState.BrokerSet previousBrokers = getRegisteredBrokers();
+        WitnessState.BrokerSet previousBrokers = new WitnessState.BrokerSet(version, listBrokerIds.get());
         entry.records().forEach(applyRecord);
         version = entry.version();
         position = entryPosition;
@@ -174,7 +179,7 @@ public final class CommittedMetadata {
         if (entry.origin() != null) {
             applyOrigin(entry.term(), entry.origin());
         }
-        if (!getRegisteredBrokers().brokerIds().equals(previousBrokers.brokerIds())) {
+        if (!listBrokerIds.get().equals(previousBrokers.brokerIds())) {
             witnesses = witnesses.addFormerBrokers(previousBrokers);
         }
         Long witnessedVersion = entry.origin() == null ? null : entry.origin().witnessedVersion();
@@ -182,9 +187,8 @@ public final class CommittedMetadata {
         return true;
     }
 
-    private WitnessState.BrokerSet getRegisteredBrokers() {
-        return new WitnessState.BrokerSet(
-                version, state.getBrokers().stream().map(BrokerInfo::id).toList());
+    private List<Integer> listBrokerIds() {
+        return state.getBrokers().stream().map(BrokerInfo::id).toList();
     }
 
     /**
@@ -201,33 +205,40 @@ public final class CommittedMetadata {
 
     /** Raises the witnessed version as far as the version on the disks of each broker ID allows. */
     public void countBrokerWitnesses(IntToLongFunction getDurableVersion) {
-        raiseWitnessedVersion(
-                Math.min(version, witnesses.computeBrokerVersion(getRegisteredBrokers(), getDurableVersion)));
+        WitnessState.BrokerSet brokers = new WitnessState.BrokerSet(version, listBrokerIds());
+        raiseWitnessedVersion(Math.min(version, witnesses.computeBrokerVersion(brokers, getDurableVersion)));
     }
 
-    /** Describes the log that continues {@code prefix} with {@code entries} and ends at {@code endPosition}. */
+    /**
+     * Describes the log that continues the committed {@code prefix} with {@code entries} and ends at
+     * {@code endPosition}.
+     */
     public static LogSummary extendSummary(
             LogSummary prefix, SequencedMap<Position, byte[]> entries, Position endPosition) {
         CommittedMetadata metadata = createForSummary();
         metadata.version = prefix.version();
         metadata.history = prefix.history();
         Set<Integer> brokerIds = new TreeSet<>(prefix.brokerIds());
-        entries.forEach((entryPosition, bytes) -> metadata.applyEntry(entryPosition, bytes, record -> {
+        Consumer<MetadataRecord> applyRecord = record -> {
             switch (record) {
                 case MetadataRecord.Broker broker -> brokerIds.add(broker.info().id());
                 case MetadataRecord.BrokerRemoval removal -> brokerIds.remove(removal.brokerId());
                 default -> metadata.state.applyRecord(record);
             }
-        }));
+        };
+        entries.forEach((entryPosition, bytes) ->
+                metadata.applyEntry(entryPosition, bytes, applyRecord, () -> List.copyOf(brokerIds)));
+        long committedVersion = Math.max(prefix.committedVersion(), metadata.provenCommittedVersion);
         return new LogSummary(
                 prefix.version() == 0 ? metadata.state.getFormationId() : prefix.formationId(),
                 endPosition,
                 metadata.version,
                 metadata.history,
-                Math.max(prefix.committedVersion(), metadata.provenCommittedVersion),
+                committedVersion,
                 Math.max(prefix.commitTerm(), endPosition.term()),
                 List.copyOf(brokerIds),
-                prefix.unfencedBrokerIds());
+                prefix.unfencedBrokerIds(),
+                metadata.witnesses.listFormerBrokerIds(committedVersion));
     }
 
     private void applyOrigin(long term, Origin origin) {
@@ -277,7 +288,6 @@ public final class CommittedMetadata {
 
     /** Describes this state as a log up to {@code endPosition}; see {@link LogSummary} for the other parameters. */
     public LogSummary createSummary(Position endPosition, long committedVersion, long commitTerm) {
-        List<BrokerInfo> brokers = state.getBrokers();
         return new LogSummary(
                 state.getFormationId(),
                 endPosition,
@@ -285,11 +295,12 @@ public final class CommittedMetadata {
                 history,
                 committedVersion,
                 commitTerm,
-                brokers.stream().map(BrokerInfo::id).toList(),
-                brokers.stream()
+                listBrokerIds(),
+                state.getBrokers().stream()
                         .filter(broker -> !broker.fenced())
                         .map(BrokerInfo::id)
-                        .toList());
+                        .toList(),
+                witnesses.listFormerBrokerIds(committedVersion));
     }
 
     /** For the replay of a log whose tail may be uncommitted: the highest version that its content proves committed. */

@@ -2,6 +2,8 @@ package io.runflat.control.log;
 
 import io.runflat.control.log.MetadataLog.Position;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes a prefix of one controller's log, for the comparison with other controllers and with brokers.
@@ -11,6 +13,8 @@ import java.util.List;
  * @param committedVersion the versions up to this one were committed, in {@code commitTerm} or earlier
  * @param brokerIds the registered brokers at {@code position}
  * @param unfencedBrokerIds read only by release 0.3.0
+ * @param formerBrokerIds each set of registered brokers that an entry above {@code committedVersion} has replaced; null
+ *     from release 0.3.0
  */
 public record LogSummary(
         long formationId,
@@ -20,7 +24,17 @@ public record LogSummary(
         long committedVersion,
         long commitTerm,
         List<Integer> brokerIds,
-        List<Integer> unfencedBrokerIds) {
+        List<Integer> unfencedBrokerIds,
+        @Nullable List<List<Integer>> formerBrokerIds) {
+
+    /**
+     * Returns each set of brokers that may have witnessed a version that this log lacks. A later term may have
+     * continued from any version above or at {@code committedVersion}.
+     */
+    public List<List<Integer>> listWitnessSets() {
+        return Stream.concat(Stream.ofNullable(formerBrokerIds).flatMap(List::stream), Stream.of(brokerIds))
+                .toList();
+    }
 
     /**
      * Returns whether the two logs cannot belong to one Raft history, so that replication between them would overwrite
@@ -44,7 +58,8 @@ public record LogSummary(
                 committedVersion,
                 Math.max(commitTerm, endPosition.term()),
                 brokerIds,
-                unfencedBrokerIds);
+                unfencedBrokerIds,
+                formerBrokerIds);
     }
 
     public String describeHistory() {

@@ -1,6 +1,7 @@
 package io.runflat.control.log;
 
 import io.runflat.metadata.ClusterVersion;
+import java.util.List;
 import java.util.Map;
 
 /** A consensus-replicated log of opaque entries. Every call and callback happens on the controller's event loop. */
@@ -17,8 +18,9 @@ public interface MetadataLog {
      *
      * @param formationId 0 for a broker with empty directories
      * @param position of the last entry that this process has received, or {@link Position#NONE}
+     * @param stamps those of the process and of each directory
      */
-    record BrokerReport(int brokerId, long formationId, long version, Position position) {}
+    record BrokerReport(int brokerId, long formationId, long version, Position position, List<VersionStamp> stamps) {}
 
     interface Listener {
         /** Delivers each committed entry once, in order, on every member. */

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 /**
  * Which metadata versions may take effect. A version is <em>witnessed</em> once a quorum that restarts with one old
  * disk would notice its loss: one controller more than a majority stores it, or half of the brokers do. Such a quorum
- * knows only the brokers at the end of its log, so each version needs those that were registered before it. Immutable;
+ * knows only the brokers in its own log, so each version needs those that were registered before it. Immutable;
  * {@code spec/quorum.pml} has the model.
  *
  * @param version this version and all earlier ones are witnessed
@@ -34,6 +34,14 @@ record WitnessState(long version, List<BrokerSet> formerBrokers) {
                         version,
                         Stream.concat(formerBrokers.stream(), Stream.of(brokers))
                                 .toList());
+    }
+
+    /** Returns the sets that entries above {@code committedVersion} have replaced. */
+    List<List<Integer>> listFormerBrokerIds(long committedVersion) {
+        return formerBrokers.stream()
+                .filter(brokers -> brokers.lastVersion() >= committedVersion)
+                .map(BrokerSet::brokerIds)
+                .toList();
     }
 
     /**

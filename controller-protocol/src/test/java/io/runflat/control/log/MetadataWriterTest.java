@@ -3,9 +3,11 @@ package io.runflat.control.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryId;
+import io.runflat.common.Endpoint;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import io.runflat.control.log.MetadataLog.Position;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.PartitionInfo;
@@ -16,6 +18,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -107,6 +110,49 @@ class MetadataWriterTest {
         assertThat(CommittedMetadata.extendSummary(
                         empty, new LinkedHashMap<>(Map.of(position, entries.getFirst())), position))
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void summaryHasEachSetOfBrokersSinceTheProvenCommit() {
+        writeRecords(createRegistration(1), createRegistration(2));
+        committed.applyEntry(new Position(TERM, 0), entries.getFirst());
+        LogSummary applied = committed.createSummary(committed.getPosition(), 1, TERM);
+        writeRecords(createRegistration(3));
+        writeRecords(new MetadataRecord.BrokerRemoval(1));
+        assertWitnessSets(applied, List.of(List.of(1, 2), List.of(1, 2, 3), List.of(2, 3)));
+
+        committed.applyEntry(new Position(TERM, 1), entries.get(1));
+        writer.recordCommittedVersion();
+        writer.flushBatch();
+        assertWitnessSets(applied, List.of(List.of(1, 2, 3), List.of(2, 3)));
+    }
+
+    /** Checks the summaries of a recovered log and of a running member that has applied only the first entry. */
+    private void assertWitnessSets(LogSummary applied, List<List<Integer>> expected) {
+        CommittedMetadata recovered = replayEntries();
+        Position endPosition = recovered.getPosition();
+        assertThat(recovered
+                        .createSummary(endPosition, recovered.getProvenCommittedVersion(), TERM)
+                        .listWitnessSets())
+                .isEqualTo(expected);
+        SequencedMap<Position, byte[]> unapplied = new LinkedHashMap<>();
+        for (int index = 1; index < entries.size(); index++) {
+            unapplied.put(new Position(TERM, index), entries.get(index));
+        }
+        assertThat(CommittedMetadata.extendSummary(applied, unapplied, endPosition)
+                        .listWitnessSets())
+                .isEqualTo(expected);
+    }
+
+    private void writeRecords(MetadataRecord... records) {
+        List.of(records).forEach(writer::writeRecord);
+        writer.flushBatch();
+    }
+
+    private static MetadataRecord createRegistration(int brokerId) {
+        BrokerInfo broker =
+                new BrokerInfo(brokerId, 1, null, Map.of(), new Endpoint("broker", 1), 1, List.of(), true, false);
+        return new MetadataRecord.Broker(broker, 1, List.of());
     }
 
     private void writePartitions(int partitionCount, int epoch) {

@@ -1,6 +1,7 @@
 package io.runflat.controller.raft;
 
 import io.runflat.common.MalformedDataException;
+import io.runflat.control.log.MetadataLog.Position;
 import io.runflat.controller.raft.PeerProtocol.Method;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -154,7 +155,10 @@ final class FollowerAppender extends LogAppenderBase {
             case SUCCESS -> {
                 matching = true;
                 getFollower().setNextIndex(lastIndex + 1);
-                advanceMatchIndex(reply.getMatchIndex());
+                long lastTerm = entries.isEmpty()
+                        ? Positions.fromTermIndex(previous).term()
+                        : entries.getLast().getTerm();
+                advanceMatch(new Position(lastTerm, reply.getMatchIndex()));
                 yield hasAppendEntries();
             }
             case INCONSISTENCY -> {
@@ -237,16 +241,16 @@ final class FollowerAppender extends LogAppenderBase {
         }
     }
 
-    private void advanceMatchIndex(long matchIndex) {
-        if (getFollower().updateMatchIndex(matchIndex)) {
-            redundantIndex.recordMatchIndex(peerId, term, matchIndex);
+    private void advanceMatch(Position lastEntry) {
+        if (getFollower().updateMatchIndex(lastEntry.index())) {
+            redundantIndex.recordMatch(peerId, term, lastEntry);
             getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         }
     }
 
     private void resetProgress(long nextIndex) {
         matching = false;
-        redundantIndex.recordMatchIndex(peerId, term, RaftLog.INVALID_LOG_INDEX);
+        redundantIndex.recordMatch(peerId, term, Position.NONE);
         // The only setter that can lower the match index.
         getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
         getFollower().setNextIndex(nextIndex);

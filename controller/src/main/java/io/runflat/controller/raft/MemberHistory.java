@@ -89,7 +89,7 @@ final class MemberHistory {
 
     /**
      * Returns the summary for a peer's {@link StartupGate}. It includes the entries that this member has not applied,
-     * because the brokers that are registered at {@code endPosition} are the witnesses of the next version.
+     * because the brokers that they register may have witnessed later versions.
      */
     @Nullable
     LogSummary summarizeForGate(RaftLogView log, Position endPosition) {

@@ -18,9 +18,13 @@ final class RedundantIndex {
         this.changeListener = changeListener;
     }
 
-    /** Ignores an appender of an earlier term that is still running. */
-    void recordMatchIndex(int peerId, long term, long index) {
-        Match match = new Match(term, index);
+    /**
+     * Counts a follower only once it has an entry of the leader's {@code term}. Until then, an old disk with an
+     * uncommitted entry of a term in between would have the higher position. Ignores an appender of an earlier term
+     * that is still running.
+     */
+    void recordMatch(int peerId, long term, Position lastEntry) {
+        Match match = new Match(term, lastEntry.term() == term ? lastEntry.index() : Position.NONE.index());
         if (!match.equals(matchesByPeerId.get(peerId))) {
             matchesByPeerId.merge(peerId, match, (known, added) -> added.term() >= known.term() ? added : known);
             changeListener.run();

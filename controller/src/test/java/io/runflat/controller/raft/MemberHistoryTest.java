@@ -93,8 +93,8 @@ class MemberHistoryTest {
 
     @Test
     void truncatedTailOfTheRecoveredLogDoesNotCount() {
-        history.updateSummary(
-                new LogSummary(FORMATION_ID, new Position(1, 6), 6, MetadataHistory.EMPTY, 4, 1, List.of(), List.of()));
+        history.updateSummary(new LogSummary(
+                FORMATION_ID, new Position(1, 6), 6, MetadataHistory.EMPTY, 4, 1, List.of(), List.of(), null));
         history.updateAppliedSummary(createSummary(1, 4));
         addRaftEntry(5, 5);
 
@@ -106,7 +106,7 @@ class MemberHistoryTest {
     @Test
     void gateAsksTheBrokersThatUnappliedEntriesOfTheSameTermRegister() {
         history.updateAppliedSummary(new LogSummary(
-                FORMATION_ID, new Position(1, 4), 4, MetadataHistory.EMPTY, 4, 1, List.of(1, 2, 3), List.of(3)));
+                FORMATION_ID, new Position(1, 4), 4, MetadataHistory.EMPTY, 4, 1, List.of(1, 2, 3), List.of(3), null));
         BrokerInfo added = new BrokerInfo(4, 1, null, Map.of(), new Endpoint("broker", 1), 1, List.of(), true, false);
         addMetadataEntry(1, 5, 5, List.of(new MetadataRecord.Broker(added, 1, List.of())));
         assertThat(history.summarizeForGate(log, log.getEndPosition()).brokerIds())
@@ -150,6 +150,7 @@ class MemberHistoryTest {
                 version,
                 term,
                 List.of(),
-                List.of());
+                List.of(),
+                null);
     }
 }

@@ -8,6 +8,7 @@ import io.runflat.control.log.LogSummary;
 import io.runflat.control.log.MetadataHistory;
 import io.runflat.control.log.MetadataLog.BrokerReport;
 import io.runflat.control.log.MetadataLog.Position;
+import io.runflat.control.log.VersionStamp;
 import io.runflat.controller.raft.MemberStatus.StorageState;
 import io.runflat.controller.raft.StartupGate.Bounds;
 import java.util.List;
@@ -20,6 +21,7 @@ class StartupGateTest {
             new MemberStatus(StorageState.UNINITIALIZED, 0, Position.NONE, Position.NONE);
     private static final MemberStatus DAMAGED = new MemberStatus(StorageState.DAMAGED, 0, Position.NONE, Position.NONE);
     private static final long FORMATION_ID = 7;
+    private static final int BRANCH_ID = 22;
     private static final long LONG_WAIT_MS = 10 * FALLBACK_DELAY_MS;
 
     private StartupGate gate = new StartupGate(3);
@@ -140,8 +142,8 @@ class StartupGateTest {
         MemberStatus member = createStatusWithBrokers(17, List.of(1, 2, 3));
         addStartingBroker(3, 15);
         addStartingBroker(4, 15);
-        gate.addBrokerReport(new BrokerReport(1, 0, 0, Position.NONE));
-        gate.addBrokerReport(new BrokerReport(2, FORMATION_ID + 1, 15, Position.NONE));
+        gate.addBrokerReport(new BrokerReport(1, 0, 0, Position.NONE, List.of()));
+        gate.addBrokerReport(new BrokerReport(2, FORMATION_ID + 1, 15, Position.NONE, List.of()));
 
         assertThat(pollFor(LONG_WAIT_MS, member, member)).isNull();
         assertThat(gate.describeConfirmation()).contains("brokers [1, 2] have not reported");
@@ -201,8 +203,59 @@ class StartupGateTest {
         assertThat(pollFor(LONG_WAIT_MS, local, peer)).isEqualTo(createBounds(2 + TERM_MARGIN, 2, 18));
     }
 
+    @ParameterizedTest
+    @CsvSource({"22, true", "33, false"})
+    void brokersMustHaveTheUncommittedEntriesOfTheSameTerm(int brokerBranchId, boolean expectedOpen) {
+        MemberStatus member = createStatusWithTail(List.of(1, 2, 3), List.of());
+        addStartingBroker(1, new VersionStamp(15, BRANCH_ID));
+        addStartingBroker(2, new VersionStamp(17, brokerBranchId));
+        addStartingBroker(2, new VersionStamp(15, BRANCH_ID));
+
+        assertThat(pollFor(LONG_WAIT_MS, member, member) != null).isEqualTo(expectedOpen);
+    }
+
+    /** Brokers 3 and 4 may have witnessed the versions of a term that discarded the removal. */
+    @Test
+    void uncommittedRemovalDoesNotLowerTheNumberOfReports() {
+        assertGateWaitsForBroker3(createStatusWithTail(List.of(1, 2, 3), List.of(List.of(1, 2, 3, 4))), 1, 2);
+    }
+
+    /** Brokers 2 and 3 may have witnessed the versions of a term that discarded the registrations. */
+    @Test
+    void brokersOfUncommittedRegistrationsDoNotReplaceEarlierOnes() {
+        assertGateWaitsForBroker3(createStatusWithTail(List.of(1, 2, 3, 4, 5), List.of(List.of(1, 2, 3))), 1, 4, 5);
+    }
+
+    @Test
+    void uncommittedFirstRegistrationNeedsOnlyItsBroker() {
+        assertGateWaitsForBroker3(createStatusWithTail(List.of(3), List.of(List.of())));
+    }
+
+    private void assertGateWaitsForBroker3(MemberStatus member, int... reportingIds) {
+        for (int brokerId : reportingIds) {
+            addStartingBroker(brokerId, new VersionStamp(15, BRANCH_ID));
+        }
+        assertThat(pollFor(LONG_WAIT_MS, member, member)).isNull();
+
+        addStartingBroker(3, new VersionStamp(15, BRANCH_ID));
+        assertThat(pollFor(LONG_WAIT_MS, member, member)).isNotNull();
+    }
+
+    /** Versions 16 and 17 are not known to be committed. */
+    private static MemberStatus createStatusWithTail(List<Integer> brokerIds, List<List<Integer>> formerBrokerIds) {
+        Position position = new Position(2, 17);
+        MetadataHistory history = new MetadataHistory(List.of(new MetadataHistory.Branch(2, 1, BRANCH_ID)), 0);
+        LogSummary summary =
+                new LogSummary(FORMATION_ID, position, 17, history, 15, 2, brokerIds, brokerIds, formerBrokerIds);
+        return new MemberStatus(StorageState.INTACT, 2, position, Position.NONE, summary);
+    }
+
+    private void addStartingBroker(int brokerId, VersionStamp stamp) {
+        gate.addBrokerReport(new BrokerReport(brokerId, FORMATION_ID, stamp.version(), Position.NONE, List.of(stamp)));
+    }
+
     private void addStartingBroker(int brokerId, long version) {
-        gate.addBrokerReport(new BrokerReport(brokerId, FORMATION_ID, version, Position.NONE));
+        addStartingBroker(brokerId, new VersionStamp(version, VersionStamp.NO_BRANCH_ID));
     }
 
     /** Brokers 1 to 3 are registered. */
@@ -214,12 +267,12 @@ class StartupGateTest {
             long version, List<Integer> brokerIds, List<Integer> unfencedIds) {
         Position position = new Position(2, version);
         LogSummary summary = new LogSummary(
-                FORMATION_ID, position, version, MetadataHistory.EMPTY, version - 1, 2, brokerIds, unfencedIds);
+                FORMATION_ID, position, version, MetadataHistory.EMPTY, version - 1, 2, brokerIds, unfencedIds, null);
         return new MemberStatus(StorageState.INTACT, 2, position, Position.NONE, summary);
     }
 
     private void addBrokerPosition(Position position) {
-        gate.addBrokerReport(new BrokerReport(1, 0, 0, position));
+        gate.addBrokerReport(new BrokerReport(1, 0, 0, position, List.of()));
     }
 
     /**

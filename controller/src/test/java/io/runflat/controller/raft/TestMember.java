@@ -143,7 +143,8 @@ final class TestMember implements MetadataLog.Listener {
     }
 
     void addBrokerPosition(Position brokerPosition) {
-        controllerLoop.execute(() -> log.addBrokerReport(new MetadataLog.BrokerReport(1, 0, 0, brokerPosition)));
+        controllerLoop.execute(
+                () -> log.addBrokerReport(new MetadataLog.BrokerReport(1, 0, 0, brokerPosition, List.of())));
     }
 
     void requestStop() {
