@@ -58,6 +58,11 @@
         <version>${zstd.version}</version>
       </dependency>
       <dependency>
+        <groupId>com.google.re2j</groupId>
+        <artifactId>re2j</artifactId>
+        <version>1.8</version>
+      </dependency>
+      <dependency>
         <groupId>io.runflat</groupId>
         <artifactId>runflat-common</artifactId>
         <version>${project.version}</version>

@@ -45,5 +45,13 @@ public enum CoordinatorError {
     OFFSET_METADATA_TOO_LARGE,
     /** The log entry for the request exceeds the size limit or {@code group.memory.bytes}. Nothing was written. */
     @WireTag(18)
-    MESSAGE_TOO_LARGE
+    MESSAGE_TOO_LARGE,
+    @WireTag(19)
+    FENCED_MEMBER_EPOCH,
+    @WireTag(20)
+    STALE_MEMBER_EPOCH,
+    @WireTag(21)
+    UNRELEASED_INSTANCE_ID,
+    @WireTag(22)
+    UNSUPPORTED_VERSION
 }

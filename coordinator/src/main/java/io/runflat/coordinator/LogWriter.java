@@ -44,11 +44,21 @@ public final class LogWriter<C> {
         changeListener = listener;
     }
 
+    /** Fails with {@link CoordinatorError#MESSAGE_TOO_LARGE} above {@link #MAX_CHANGE_BYTES}. */
     public void writeChange(C change, Consumer<CoordinatorError> callback) {
+        writeChange(change, MAX_CHANGE_BYTES, callback);
+    }
+
+    /** For a change that the caller cannot undo, and whose size it has bounded. */
+    public void writeUnlimitedChange(C change, Consumer<CoordinatorError> callback) {
+        writeChange(change, Integer.MAX_VALUE, callback);
+    }
+
+    private void writeChange(C change, int maxBytes, Consumer<CoordinatorError> callback) {
         int leaderEpoch = partition.getInfo().leaderEpoch();
         Change<C> entry = new Change<>(leaderEpoch, change);
         changeListener.accept(entry);
-        writeEntry(entry, MAX_CHANGE_BYTES, error -> {
+        writeEntry(entry, maxBytes, error -> {
             boolean sameEpoch = partition.getInfo().leaderEpoch() == leaderEpoch;
             callback.accept(sameEpoch ? error : CoordinatorError.NOT_COORDINATOR);
         });

@@ -1,6 +1,5 @@
 package io.runflat.groups;
 
-import io.runflat.common.ClusterClock;
 import io.runflat.coordinator.CoordinatorConfig;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.coordinator.CoordinatorRuntime;
@@ -9,6 +8,7 @@ import io.runflat.groups.log.GroupStore;
 import io.runflat.groups.log.LogEntry.GroupChange;
 import io.runflat.groups.log.LogEntry.StoredOffset;
 import io.runflat.groups.log.StoredGroup;
+import io.runflat.groups.membership.GroupContext;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupOffsets;
@@ -17,7 +17,6 @@ import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -25,33 +24,24 @@ import java.util.random.RandomGenerator;
 /** The groups of one local replica of the offsets topic. Owned by the shard's event loop. */
 final class GroupCoordinator implements CoordinatorRuntime.Service<GroupStore, GroupLeadership> {
     private final GroupConfig config;
-    private final GroupMemory memory;
+    private final GroupEnvironment environment;
     private final Shard shard;
-    private final ClusterClock clock;
     private final RandomGenerator random;
     private final GroupMemory.Reservation storeMemory;
     private final CoordinatorRuntime<GroupChange, GroupStore, GroupLeadership> runtime;
     private final LateCommitFilter lateCommits;
     private Runnable closeListener = () -> {};
 
-    GroupCoordinator(
-            GroupConfig config,
-            GroupMemory memory,
-            Shard shard,
-            BooleanSupplier hasLease,
-            Partition partition,
-            ClusterClock clock,
-            RandomGenerator random) {
-        this.config = config;
-        this.memory = memory;
+    GroupCoordinator(GroupEnvironment environment, Shard shard, Partition partition, RandomGenerator random) {
+        this.config = environment.config();
+        this.environment = environment;
         this.shard = shard;
-        this.clock = clock;
         this.random = random;
-        this.storeMemory = memory.reserveBytes(0);
+        this.storeMemory = environment.memory().reserveBytes(0);
         this.runtime = new CoordinatorRuntime<>(
                 new CoordinatorConfig(config.commitTimeoutMs(), config.snapshotMinBytes()),
                 shard,
-                hasLease,
+                environment.hasLease(),
                 partition,
                 new GroupEntryFormat(),
                 this);
@@ -120,11 +110,25 @@ final class GroupCoordinator implements CoordinatorRuntime.Service<GroupStore, G
 
     @Override
     public GroupLeadership startLeadership() {
-        LiveGroups groups = new LiveGroups(
-                config, memory, shard.getLoop(), clock, random, runtime.getReplayer(), runtime.getWriter());
+        GroupContext context = new GroupContext(
+                config,
+                environment.memory(),
+                shard,
+                environment.assignorLoop(),
+                environment.clock(),
+                random,
+                runtime.getWriter());
+        LiveGroups groups = new LiveGroups(context, runtime.getReplayer());
         return new GroupLeadership(
                 groups,
-                new OffsetManager(config, memory, shard, clock, runtime.getReplayer(), runtime.getWriter(), groups),
+                new OffsetManager(
+                        config,
+                        environment.memory(),
+                        shard,
+                        environment.clock(),
+                        runtime.getReplayer(),
+                        runtime.getWriter(),
+                        groups),
                 shard.getLoop()
                         .schedulePeriodic(
                                 config.retentionCheckIntervalMs(),

@@ -1,6 +1,7 @@
 package io.runflat.groups;
 
 import io.runflat.common.ClusterClock;
+import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.coordinator.CoordinatorError;
@@ -8,6 +9,8 @@ import io.runflat.groups.LateCommitFilter.Write;
 import io.runflat.groups.listing.GroupLister;
 import io.runflat.groups.logstart.LogStartLookup;
 import io.runflat.groups.model.CommitRequest;
+import io.runflat.groups.model.ConsumerGroupDescription;
+import io.runflat.groups.model.ConsumerHeartbeat;
 import io.runflat.groups.model.CoordinatorLookup;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupDescription;
@@ -75,12 +78,15 @@ public final class GroupCoordinators {
             Transport transport,
             ControllerChannel controller,
             ClusterClock clock,
+            EventLoop assignorLoop,
             RandomGenerator random) {
         GroupCoordinators result = new GroupCoordinators(
                 brokerId, config, shards, transport, new OffsetsTopic(config, topicDefaults, shards, controller));
+        GroupEnvironment environment =
+                new GroupEnvironment(config, result.memory, shards::hasLease, clock, assignorLoop);
         for (Shard shard : shards.getShards()) {
-            ShardCoordinators coordinators = new ShardCoordinators(
-                    config, result.memory, shard, shards::hasLease, clock, new SplittableRandom(random.nextLong()));
+            ShardCoordinators coordinators =
+                    new ShardCoordinators(environment, shard, new SplittableRandom(random.nextLong()));
             result.coordinatorsByShard.add(coordinators);
             shard.getLoop().execute(coordinators::start);
         }
@@ -131,6 +137,23 @@ public final class GroupCoordinators {
                 groupId,
                 (leader, reply) -> reply.accept(leader.groups().processHeartbeat(groupId, member, generation)),
                 Function.identity(),
+                callback);
+    }
+
+    /** Completes once the member's state is committed. */
+    public void sendConsumerHeartbeat(ConsumerHeartbeat request, Consumer<ConsumerHeartbeat.Result> callback) {
+        submitMemberRequest(
+                request.groupId(),
+                (leader, reply) -> leader.groups().processConsumerHeartbeat(request, reply),
+                ConsumerHeartbeat.Result::createFailure,
+                callback);
+    }
+
+    public void describeConsumerGroup(String groupId, Consumer<ConsumerGroupDescription> callback) {
+        submitRequest(
+                groupId,
+                (leader, reply) -> reply.accept(leader.groups().describeConsumerGroup(groupId)),
+                ConsumerGroupDescription::createFailure,
                 callback);
     }
 

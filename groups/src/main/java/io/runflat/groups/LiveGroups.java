@@ -1,36 +1,40 @@
 package io.runflat.groups;
 
-import io.runflat.common.ClusterClock;
-import io.runflat.common.EventLoop;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.coordinator.LogReplayer;
-import io.runflat.coordinator.LogWriter;
+import io.runflat.groups.assignment.Assignor;
+import io.runflat.groups.consumer.ConsumerGroup;
 import io.runflat.groups.log.GroupStore;
 import io.runflat.groups.log.HeapEstimates;
+import io.runflat.groups.log.LogEntry;
 import io.runflat.groups.log.LogEntry.GroupChange;
 import io.runflat.groups.log.LogEntry.GroupDeletion;
+import io.runflat.groups.log.StoredConsumers;
 import io.runflat.groups.log.StoredGroup;
 import io.runflat.groups.membership.Group;
 import io.runflat.groups.membership.GroupContext;
-import io.runflat.groups.model.GroupConfig;
+import io.runflat.groups.membership.LiveGroup;
+import io.runflat.groups.model.ConsumerGroupDescription;
+import io.runflat.groups.model.ConsumerHeartbeat;
 import io.runflat.groups.model.GroupDescription;
 import io.runflat.groups.model.GroupListing;
-import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupState;
+import io.runflat.groups.model.GroupType;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.JoinRequest;
 import io.runflat.groups.model.JoinResult;
 import io.runflat.groups.model.MemberIdentity;
 import io.runflat.groups.model.SyncRequest;
 import io.runflat.groups.model.SyncResult;
+import io.runflat.metadata.ClusterVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,30 +43,27 @@ import org.jspecify.annotations.Nullable;
  * <p>A group that is empty in the log and has no joining member exists only in the {@link GroupStore}.
  */
 final class LiveGroups {
-    private final SortedMap<String, Group> groups = new TreeMap<>();
+    private final SortedMap<String, LiveGroup> groups = new TreeMap<>();
     private final LogReplayer<GroupChange, GroupStore> replayer;
     private final GroupContext context;
 
     /** Requires a replayer that is caught up, as do all requests. */
-    LiveGroups(
-            GroupConfig config,
-            GroupMemory memory,
-            EventLoop loop,
-            ClusterClock clock,
-            RandomGenerator random,
-            LogReplayer<GroupChange, GroupStore> replayer,
-            LogWriter<GroupChange> writer) {
+    LiveGroups(GroupContext context, LogReplayer<GroupChange, GroupStore> replayer) {
         this.replayer = replayer;
-        this.context = new GroupContext(config, memory, loop, clock, random, writer);
+        this.context = context;
         for (StoredGroup stored : replayer.getStore().getGroups()) {
-            if (!stored.getMembership().members().isEmpty()) {
-                groups.put(stored.getId(), new Group(stored.getMembership(), context, this::removeGroup));
+            if (stored.hasMembers()) {
+                groups.put(
+                        stored.getId(),
+                        stored.getConsumers() == null
+                                ? createGroup(stored.getId())
+                                : createConsumerGroup(stored.getId()));
             }
         }
     }
 
     @Nullable
-    Group findGroup(String groupId) {
+    LiveGroup findGroup(String groupId) {
         return groups.get(groupId);
     }
 
@@ -81,27 +82,57 @@ final class LiveGroups {
                         .admitGrowth(
                                 HeapEstimates.estimateMember(request.member().instanceId(), request.profile()), true)) {
             callback.accept(JoinResult.createFailure(CoordinatorError.GROUP_MAX_SIZE_REACHED, ""));
+        } else if (groups.computeIfAbsent(request.groupId(), this::createGroup) instanceof Group group) {
+            group.processJoin(request, callback);
         } else {
-            groups.computeIfAbsent(request.groupId(), this::createGroup).processJoin(request, callback);
+            callback.accept(JoinResult.createFailure(
+                    rejectOtherProtocol(request.groupId(), CoordinatorError.INCONSISTENT_GROUP_PROTOCOL),
+                    request.member().memberId()));
         }
     }
 
     void syncGroup(SyncRequest request, Consumer<SyncResult> callback) {
-        Group group = groups.get(request.groupId());
-        if (group == null) {
-            callback.accept(SyncResult.createFailure(CoordinatorError.UNKNOWN_MEMBER_ID));
-        } else {
+        if (groups.get(request.groupId()) instanceof Group group) {
             group.processSync(request, callback);
+        } else {
+            callback.accept(SyncResult.createFailure(CoordinatorError.UNKNOWN_MEMBER_ID));
         }
     }
 
     CoordinatorError processHeartbeat(String groupId, MemberIdentity member, int generation) {
-        Group group = groups.get(groupId);
-        return group == null ? CoordinatorError.UNKNOWN_MEMBER_ID : group.processHeartbeat(member, generation);
+        return groups.get(groupId) instanceof Group group
+                ? group.processHeartbeat(member, generation)
+                : CoordinatorError.UNKNOWN_MEMBER_ID;
+    }
+
+    void processConsumerHeartbeat(ConsumerHeartbeat request, Consumer<ConsumerHeartbeat.Result> callback) {
+        boolean isJoin = request.epoch() == ConsumerHeartbeat.JOIN_EPOCH;
+        if (context.shard().getImage().clusterVersion() < ClusterVersion.CONSUMER_PROTOCOL) {
+            callback.accept(ConsumerHeartbeat.Result.createFailure(CoordinatorError.UNSUPPORTED_VERSION));
+            return;
+        }
+        if (isJoin) {
+            groups.computeIfAbsent(request.groupId(), this::createConsumerGroup);
+        }
+        if (groups.get(request.groupId()) instanceof ConsumerGroup group) {
+            group.processHeartbeat(request, callback);
+        } else {
+            callback.accept(ConsumerHeartbeat.Result.createFailure(
+                    isJoin
+                            ? rejectOtherProtocol(request.groupId(), CoordinatorError.GROUP_ID_NOT_FOUND)
+                            : CoordinatorError.UNKNOWN_MEMBER_ID));
+        }
+    }
+
+    /** An empty group can change its protocol once its last write is committed. */
+    private CoordinatorError rejectOtherProtocol(String groupId, CoordinatorError error) {
+        return Objects.requireNonNull(groups.get(groupId)).getState() == GroupState.EMPTY
+                ? CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS
+                : error;
     }
 
     ItemErrors<MemberIdentity> leaveGroup(String groupId, List<MemberIdentity> members) {
-        Group group = groups.get(groupId);
+        LiveGroup group = groups.get(groupId);
         if (group != null) {
             return group.processLeave(members);
         }
@@ -110,13 +141,30 @@ final class LiveGroups {
         return new ItemErrors<>(CoordinatorError.NONE, rejected);
     }
 
-    GroupDescription describeGroup(String groupId) {
-        Group group = groups.get(groupId);
-        if (group != null) {
+    ConsumerGroupDescription describeConsumerGroup(String groupId) {
+        LiveGroup live = groups.get(groupId);
+        if (live instanceof ConsumerGroup group) {
             return group.createDescription();
         }
         StoredGroup stored = replayer.getStore().findGroup(groupId);
-        return stored == null
+        return live != null || stored == null || stored.getConsumers() == null
+                ? ConsumerGroupDescription.createFailure(CoordinatorError.GROUP_ID_NOT_FOUND)
+                : new ConsumerGroupDescription(
+                        CoordinatorError.NONE,
+                        GroupState.EMPTY,
+                        stored.getMembership().generation(),
+                        Assignor.UNIFORM.getName(),
+                        List.of());
+    }
+
+    /** Finds only classic groups. */
+    GroupDescription describeGroup(String groupId) {
+        LiveGroup live = groups.get(groupId);
+        if (live instanceof Group group) {
+            return group.createDescription();
+        }
+        StoredGroup stored = replayer.getStore().findGroup(groupId);
+        return live != null || stored == null || stored.getConsumers() != null
                 ? GroupDescription.createFailure(CoordinatorError.GROUP_ID_NOT_FOUND)
                 : new GroupDescription(
                         CoordinatorError.NONE,
@@ -128,20 +176,23 @@ final class LiveGroups {
 
     List<GroupListing.Entry> listGroups() {
         List<GroupListing.Entry> entries = new ArrayList<>();
-        for (Group group : groups.values()) {
-            entries.add(new GroupListing.Entry(group.getId(), group.getProtocolType(), group.getState()));
+        for (LiveGroup group : groups.values()) {
+            entries.add(group.createListingEntry());
         }
         for (StoredGroup stored : replayer.getStore().getGroups()) {
             if (!groups.containsKey(stored.getId())) {
                 entries.add(new GroupListing.Entry(
-                        stored.getId(), stored.getMembership().protocolType(), GroupState.EMPTY));
+                        stored.getId(),
+                        stored.getMembership().protocolType(),
+                        GroupState.EMPTY,
+                        stored.getConsumers() == null ? GroupType.CLASSIC : GroupType.CONSUMER));
             }
         }
         return entries;
     }
 
     void deleteGroup(String groupId, Consumer<CoordinatorError> callback) {
-        Group group = groups.get(groupId);
+        LiveGroup group = groups.get(groupId);
         if (!hasGroup(groupId)) {
             callback.accept(CoordinatorError.GROUP_ID_NOT_FOUND);
         } else if (group != null && group.getState() != GroupState.EMPTY) {
@@ -157,20 +208,31 @@ final class LiveGroups {
     }
 
     void close() {
-        groups.values().forEach(Group::close);
+        groups.values().forEach(LiveGroup::close);
         groups.clear();
     }
 
-    private Group createGroup(String groupId) {
+    private LiveGroup createGroup(String groupId) {
+        return new Group(getStoredMembership(groupId), context, this::removeGroup);
+    }
+
+    private LiveGroup createConsumerGroup(String groupId) {
         StoredGroup stored = replayer.getStore().findGroup(groupId);
-        return new Group(
-                stored == null ? StoredGroup.createInitialMembership(groupId) : stored.getMembership(),
+        StoredConsumers consumers = stored == null ? null : stored.getConsumers();
+        return new ConsumerGroup(
+                getStoredMembership(groupId),
+                consumers == null ? List.of() : consumers.getEntries(),
                 context,
                 this::removeGroup);
     }
 
-    private void removeGroup(Group group) {
-        groups.remove(group.getId());
+    private LogEntry.Membership getStoredMembership(String groupId) {
+        StoredGroup stored = replayer.getStore().findGroup(groupId);
+        return stored == null ? StoredGroup.createInitialMembership(groupId) : stored.getMembership();
+    }
+
+    private void removeGroup(LiveGroup group) {
+        groups.remove(group.getId(), group);
         group.close();
     }
 }

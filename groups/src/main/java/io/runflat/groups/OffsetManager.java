@@ -18,7 +18,7 @@ import io.runflat.groups.log.LogEntry.OffsetDeletion;
 import io.runflat.groups.log.LogEntry.RetentionRestart;
 import io.runflat.groups.log.LogEntry.StoredOffset;
 import io.runflat.groups.log.StoredGroup;
-import io.runflat.groups.membership.Group;
+import io.runflat.groups.membership.LiveGroup;
 import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupMemory;
@@ -128,7 +128,7 @@ final class OffsetManager {
     }
 
     void deleteOffsets(String groupId, List<PartitionId> partitions, Consumer<ItemErrors<PartitionId>> callback) {
-        Group group = liveGroups.findGroup(groupId);
+        LiveGroup group = liveGroups.findGroup(groupId);
         if (!liveGroups.hasGroup(groupId)) {
             callback.accept(ItemErrors.createUniform(CoordinatorError.GROUP_ID_NOT_FOUND));
             return;
@@ -156,7 +156,7 @@ final class OffsetManager {
     void expireOffsets() {
         ClusterTime time = clock.getTime();
         for (StoredGroup stored : replayer.getStore().getGroups()) {
-            Group group = liveGroups.findGroup(stored.getId());
+            LiveGroup group = liveGroups.findGroup(stored.getId());
             if (group != null && group.getState() != GroupState.STABLE) {
                 continue;
             }
@@ -195,7 +195,7 @@ final class OffsetManager {
                 || stored.getOffsets().stream().anyMatch(offset -> !time.isOnTimeline(offset.commitTimestampMs()));
     }
 
-    private void restartRetention(String groupId, @Nullable Group group) {
+    private void restartRetention(String groupId, @Nullable LiveGroup group) {
         CodeProbes.recordHit("groups.retention_restarted");
         long nowMs = clock.estimateWriteTimeMs();
         writer.writeChange(new RetentionRestart(groupId, nowMs), _ -> {});
@@ -205,9 +205,9 @@ final class OffsetManager {
     }
 
     private CoordinatorError admitCommit(CommitRequest request) {
-        Group group = liveGroups.findGroup(request.groupId());
+        LiveGroup group = liveGroups.findGroup(request.groupId());
         if (group != null) {
-            return group.admitCommit(request.member(), request.generation());
+            return group.admitCommit(request);
         }
         if (request.generation() < 0) {
             return CoordinatorError.NONE;

@@ -1,9 +1,6 @@
 package io.runflat.groups;
 
-import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
-import io.runflat.groups.model.GroupConfig;
-import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupPosition;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.Partition;
@@ -12,32 +9,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One coordinator for each offsets topic replica of a shard. Owned by the shard's event loop. */
 final class ShardCoordinators {
     private final SortedMap<PartitionId, GroupCoordinator> coordinators = new TreeMap<>();
-    private final GroupConfig config;
-    private final GroupMemory memory;
+    private final GroupEnvironment environment;
     private final Shard shard;
-    private final BooleanSupplier hasLease;
-    private final ClusterClock clock;
     private final RandomGenerator random;
 
-    ShardCoordinators(
-            GroupConfig config,
-            GroupMemory memory,
-            Shard shard,
-            BooleanSupplier hasLease,
-            ClusterClock clock,
-            RandomGenerator random) {
-        this.config = config;
-        this.memory = memory;
+    ShardCoordinators(GroupEnvironment environment, Shard shard, RandomGenerator random) {
+        this.environment = environment;
         this.shard = shard;
-        this.hasLease = hasLease;
-        this.clock = clock;
         this.random = random;
     }
 
@@ -58,8 +42,7 @@ final class ShardCoordinators {
 
     private void addReplica(Partition partition) {
         if (partition.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
-            GroupCoordinator coordinator =
-                    new GroupCoordinator(config, memory, shard, hasLease, partition, clock, random);
+            GroupCoordinator coordinator = new GroupCoordinator(environment, shard, partition, random);
             coordinators.put(partition.getId(), coordinator);
             coordinator.start(() -> coordinators.remove(partition.getId(), coordinator));
         }

@@ -85,6 +85,7 @@ public final class GroupCluster {
     private final List<FakeShard> shards = new ArrayList<>();
     private final SimulatedNetwork network;
     private boolean hasOfflinePartition;
+    private int topicCreationCount;
 
     public GroupCluster(long seed) {
         scheduler = new SimulationScheduler(seed);
@@ -121,6 +122,7 @@ public final class GroupCluster {
                 network.createTransport(processes.getLast(), getEndpoint(brokerId)),
                 new FakeController(),
                 controllerClocks.startClusterClock(processes.getLast()),
+                processes.getLast().createLoop("assignor"),
                 scheduler.createRandom()));
         return brokerId;
     }
@@ -194,6 +196,7 @@ public final class GroupCluster {
 
     /** Gives the topic a new ID, and the current leader epoch as its first. */
     public void createTopic(String name, boolean hasPredecessor) {
+        topicCreationCount++;
         topicCreations.put(name, new TopicCreation(log.getInfo().leaderEpoch(), hasPredecessor));
         topicIds.put(name, TopicId.generate(scheduler.createRandom()));
     }
@@ -338,6 +341,8 @@ public final class GroupCluster {
                 INITIAL_DELAY_MS,
                 6_000,
                 60_000,
+                45_000,
+                1_000,
                 MAX_GROUP_SIZE,
                 memoryBytes,
                 SNAPSHOT_MIN_BYTES);
@@ -400,7 +405,8 @@ public final class GroupCluster {
         }
         BrokerOverrides overrides =
                 new BrokerOverrides(new TreeMap<>(Map.of(BrokerOverrides.CLUSTER_DEFAULT, defaultBrokerSettings)));
-        return new ClusterImage(1, 1, brokerInfos, topics, topicsByName, SecurityImage.EMPTY, overrides);
+        return new ClusterImage(
+                1, topicCreationCount, brokerInfos, topics, topicsByName, SecurityImage.EMPTY, overrides);
     }
 
     private final class FakeController implements ControllerChannel {

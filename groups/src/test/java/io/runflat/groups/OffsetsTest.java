@@ -15,6 +15,7 @@ import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.CommittedOffset;
 import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.GroupState;
+import io.runflat.groups.model.GroupType;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.MemberIdentity;
 import io.runflat.testkit.ControllerClocks;
@@ -35,7 +36,8 @@ class OffsetsTest {
         assertThat(cluster.fetchOffsets()).isEmpty();
         assertThat(cluster.commitOffset(ORDERS_0, 5)).isEqualTo(CoordinatorError.NONE);
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 5L));
-        assertThat(listGroups(0)).containsExactly(new GroupListing.Entry(GROUP_ID, "", GroupState.EMPTY));
+        assertThat(listGroups(0))
+                .containsExactly(new GroupListing.Entry(GROUP_ID, "", GroupState.EMPTY, GroupType.CLASSIC));
         assertThat(listGroups(1)).isEmpty();
     }
 

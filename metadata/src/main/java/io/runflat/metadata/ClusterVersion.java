@@ -40,5 +40,8 @@ public final class ClusterVersion {
     /** A new leader delays its first commit until the high watermark leases of its predecessors have ended. */
     public static final int HIGH_WATERMARK_LEASE = 4;
 
+    /** The offsets topic may hold groups of the consumer group protocol. */
+    public static final int CONSUMER_PROTOCOL = 4;
+
     private ClusterVersion() {}
 }

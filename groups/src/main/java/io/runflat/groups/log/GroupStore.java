@@ -3,6 +3,7 @@ package io.runflat.groups.log;
 import io.runflat.common.PartitionId;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.coordinator.StateMachine;
+import io.runflat.groups.log.LogEntry.ConsumerUpdate;
 import io.runflat.groups.log.LogEntry.Expiration;
 import io.runflat.groups.log.LogEntry.GroupChange;
 import io.runflat.groups.log.LogEntry.GroupDeletion;
@@ -69,13 +70,15 @@ public final class GroupStore implements StateMachine<GroupChange> {
 
     private void changeGroup(GroupChange change) {
         String groupId = change.groupId();
-        boolean createsGroup = change instanceof Membership || change instanceof OffsetCommit;
+        boolean createsGroup =
+                change instanceof Membership || change instanceof ConsumerUpdate || change instanceof OffsetCommit;
         StoredGroup group = createsGroup ? groups.computeIfAbsent(groupId, StoredGroup::new) : groups.get(groupId);
         if (group == null) {
             return;
         }
         switch (change) {
-            case Membership membership -> group.setMembership(membership);
+            case Membership membership -> group.setClassicMembership(membership);
+            case ConsumerUpdate update -> group.applyConsumerUpdate(update);
             case StaticMemberBinding binding -> group.bindStaticMember(binding);
             case OffsetCommit commit -> group.commitOffsets(commit);
             case OffsetDeletion deletion -> group.deleteOffsets(deletion);
@@ -94,7 +97,11 @@ public final class GroupStore implements StateMachine<GroupChange> {
     public List<GroupChange> exportChanges() {
         List<GroupChange> changes = new ArrayList<>();
         for (StoredGroup group : groups.values()) {
-            changes.add(group.getMembership());
+            StoredConsumers consumers = group.getConsumers();
+            changes.addAll(
+                    consumers == null
+                            ? List.of(group.getMembership())
+                            : consumers.exportUpdates(group.getMembership()));
             group.getOffsets().stream()
                     .gather(Gatherers.<StoredOffset>windowFixed(OFFSETS_PER_EXPORTED_CHANGE))
                     .forEach(offsets -> changes.add(new OffsetCommit(group.getId(), offsets)));

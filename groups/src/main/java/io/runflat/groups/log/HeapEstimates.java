@@ -3,8 +3,10 @@ package io.runflat.groups.log;
 import io.runflat.groups.log.LogEntry.Membership;
 import io.runflat.groups.log.LogEntry.StoredMember;
 import io.runflat.groups.log.LogEntry.StoredOffset;
+import io.runflat.groups.model.ConsumerMember;
 import io.runflat.groups.model.GroupProtocol;
 import io.runflat.groups.model.MemberProfile;
+import io.runflat.groups.model.Subscription;
 import org.jspecify.annotations.Nullable;
 
 /** Upper estimates of the heap that group state takes, in bytes. */
@@ -14,6 +16,7 @@ public final class HeapEstimates {
 
     private static final int GROUP_BYTES = 512;
     private static final int OFFSET_BYTES = 192;
+    private static final int PARTITION_BYTES = 160;
     private static final int OBJECT_BYTES = 48;
 
     private HeapEstimates() {}
@@ -36,6 +39,25 @@ public final class HeapEstimates {
             byteCount += OBJECT_BYTES + estimateText(protocol.name()) + protocol.metadata().length;
         }
         return byteCount;
+    }
+
+    /** Includes the entries of its partitions in a coordinator's indexes and target. Excludes the subscription. */
+    public static long estimateConsumer(ConsumerMember member) {
+        return MEMBER_BYTES
+                + estimateText(member.identity().memberId())
+                + estimateText(member.identity().instanceId())
+                + estimateText(member.profile().clientId())
+                + estimateText(member.profile().rackId())
+                + (long) PARTITION_BYTES
+                        * (member.assigned().size() + member.revoking().size());
+    }
+
+    public static long estimateSubscription(Subscription subscription) {
+        return GROUP_BYTES
+                + estimateText(subscription.pattern())
+                + subscription.topicNames().stream()
+                        .mapToLong(name -> OBJECT_BYTES + estimateText(name))
+                        .sum();
     }
 
     public static long estimateText(@Nullable String text) {

@@ -4,8 +4,10 @@ import io.runflat.common.ClusterTime;
 import io.runflat.common.PartitionId;
 import io.runflat.common.WireTag;
 import io.runflat.groups.model.CommittedOffset;
+import io.runflat.groups.model.ConsumerMember;
 import io.runflat.groups.model.MemberIdentity;
 import io.runflat.groups.model.MemberProfile;
+import io.runflat.groups.model.Subscription;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,18 +51,23 @@ public sealed interface LogEntry {
         public static final long NO_TIMESTAMP = 0;
 
         /** Replaces a timestamp that is not on the timeline of {@code timeMs} with that time. */
-        public Membership restartRetention(long timeMs) {
+        public static long restartTimestamp(long timestampMs, long timeMs) {
             return timestampMs == NO_TIMESTAMP || ClusterTime.isSameTimeline(timestampMs, timeMs)
-                    ? this
-                    : new Membership(
-                            groupId,
-                            generation,
-                            protocolType,
-                            protocolName,
-                            leaderId,
-                            members,
-                            timeMs,
-                            generationStartMs);
+                    ? timestampMs
+                    : timeMs;
+        }
+
+        /** See {@link #restartTimestamp}. */
+        public Membership restartRetention(long timeMs) {
+            return new Membership(
+                    groupId,
+                    generation,
+                    protocolType,
+                    protocolName,
+                    leaderId,
+                    members,
+                    restartTimestamp(timestampMs, timeMs),
+                    generationStartMs);
         }
     }
 
@@ -90,6 +97,20 @@ public sealed interface LogEntry {
      */
     @WireTag(45)
     record RetentionRestart(String groupId, long timeMs) implements GroupChange {}
+
+    /**
+     * Removes and then replaces members of the consumer group protocol, by member ID and by instance ID. It replaces a
+     * {@link Membership}, and the next one replaces all of these members. Since cluster version 4.
+     *
+     * @param epoch the highest epoch that a member has had
+     * @param timestampMs see {@link Membership}
+     */
+    @WireTag(7)
+    record ConsumerUpdate(
+            String groupId, int epoch, long timestampMs, List<String> removedMemberIds, List<Subscribers> subscribers)
+            implements GroupChange {}
+
+    record Subscribers(Subscription subscription, List<ConsumerMember> members) {}
 
     record StoredMember(MemberIdentity identity, MemberProfile profile, byte[] assignment) {}
 

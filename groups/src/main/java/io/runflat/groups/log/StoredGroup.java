@@ -2,6 +2,7 @@ package io.runflat.groups.log;
 
 import io.runflat.common.ClusterTime;
 import io.runflat.common.PartitionId;
+import io.runflat.groups.log.LogEntry.ConsumerUpdate;
 import io.runflat.groups.log.LogEntry.Expiration;
 import io.runflat.groups.log.LogEntry.ExpiredOffset;
 import io.runflat.groups.log.LogEntry.Membership;
@@ -22,8 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The committed state of one group. Only log replay changes it. */
 public final class StoredGroup {
+    public static final String CONSUMER_PROTOCOL_TYPE = "consumer";
+
     private final NavigableMap<PartitionId, StoredOffset> offsets = new TreeMap<>();
     private Membership membership;
+    private @Nullable StoredConsumers consumers;
     private long heapBytes;
     private @Nullable List<StoredOffset> offsetSnapshot;
     private @Nullable List<PartitionId> predecessorPartitions;
@@ -44,6 +48,16 @@ public final class StoredGroup {
 
     public Membership getMembership() {
         return membership;
+    }
+
+    /** Returns null for a classic group. Otherwise {@link #getMembership} has no members. */
+    public @Nullable StoredConsumers getConsumers() {
+        return consumers;
+    }
+
+    public boolean hasMembers() {
+        return !membership.members().isEmpty()
+                || (consumers != null && !consumers.getEntries().isEmpty());
     }
 
     public Collection<StoredOffset> getOffsets() {
@@ -74,7 +88,7 @@ public final class StoredGroup {
     }
 
     public boolean isUnused() {
-        return offsets.isEmpty() && membership.members().isEmpty();
+        return offsets.isEmpty() && !hasMembers();
     }
 
     /** Returns by how much {@code commit} would raise the heap of {@code group}, which is null if it does not exist. */
@@ -89,10 +103,24 @@ public final class StoredGroup {
     }
 
     long getHeapBytes() {
-        return heapBytes;
+        return heapBytes + (consumers == null ? 0 : consumers.getHeapBytes());
     }
 
-    void setMembership(Membership membership) {
+    void setClassicMembership(Membership classic) {
+        consumers = null;
+        setMembership(classic);
+    }
+
+    void applyConsumerUpdate(ConsumerUpdate update) {
+        setMembership(new Membership(
+                getId(), update.epoch(), CONSUMER_PROTOCOL_TYPE, "", "", List.of(), update.timestampMs(), null));
+        if (consumers == null) {
+            consumers = new StoredConsumers();
+        }
+        consumers.applyUpdate(update);
+    }
+
+    private void setMembership(Membership membership) {
         heapBytes += HeapEstimates.estimateMembership(membership) - HeapEstimates.estimateMembership(this.membership);
         this.membership = membership;
     }

@@ -2,8 +2,12 @@ package io.runflat.groups.membership;
 
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.log.LogEntry.Membership;
+import io.runflat.groups.log.StoredGroup;
+import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.GroupDescription;
+import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.GroupState;
+import io.runflat.groups.model.GroupType;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.JoinRequest;
 import io.runflat.groups.model.JoinResult;
@@ -21,34 +25,39 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The live membership of one group on its coordinator, which is ahead of the stored one during a rebalance. Owned by
- * the shard's event loop. Callbacks must not call this class.
+ * The live membership of one classic group on its coordinator, which is ahead of the stored one during a rebalance.
+ * Owned by the shard's event loop. Callbacks must not call this class.
  */
-public final class Group {
-    private static final String CONSUMER_PROTOCOL_TYPE = "consumer";
-
+public final class Group implements LiveGroup {
     private final String id;
     private final Rebalancer rebalancer;
     private final Members members;
     private final JoinProcessor joinProcessor;
 
     /** {@code onUnused} receives the group once it holds no state beyond what is committed, and closes it. */
-    public Group(Membership stored, GroupContext context, Consumer<Group> onUnused) {
+    public Group(Membership stored, GroupContext context, Consumer<LiveGroup> onUnused) {
         this.id = stored.groupId();
         this.rebalancer = new Rebalancer(stored, context, () -> onUnused.accept(this));
         this.members = rebalancer.getMembers();
         this.joinProcessor = new JoinProcessor(context, rebalancer);
     }
 
+    @Override
     public String getId() {
         return id;
     }
 
+    @Override
     public GroupState getState() {
         return rebalancer.getState();
     }
 
-    public String getProtocolType() {
+    @Override
+    public GroupListing.Entry createListingEntry() {
+        return new GroupListing.Entry(id, getProtocolType(), getState(), GroupType.CLASSIC);
+    }
+
+    private String getProtocolType() {
         return rebalancer.getProtocolType();
     }
 
@@ -80,14 +89,15 @@ public final class Group {
      * Checks the sender of an offset commit, and counts the commit as its heartbeat. Members may commit while the
      * others join, but not between the start of a generation and its assignment.
      */
-    public CoordinatorError admitCommit(MemberIdentity identity, int generation) {
-        if (generation < 0 && getState() == GroupState.EMPTY) {
+    @Override
+    public CoordinatorError admitCommit(CommitRequest request) {
+        if (request.generation() < 0 && getState() == GroupState.EMPTY) {
             return CoordinatorError.NONE;
         }
-        return renewSession(identity, generation, GroupState.COMPLETING_REBALANCE);
+        return renewSession(request.member(), request.generation(), GroupState.COMPLETING_REBALANCE);
     }
 
-    /** An identity without a member ID names a static member by its instance ID. */
+    @Override
     public ItemErrors<MemberIdentity> processLeave(List<MemberIdentity> identities) {
         Map<MemberIdentity, CoordinatorError> rejected = new HashMap<>();
         Set<Member> leaving = new LinkedHashSet<>();
@@ -105,24 +115,24 @@ public final class Group {
         return new ItemErrors<>(CoordinatorError.NONE, rejected);
     }
 
-    /** Returns whether the group has no members or only consumers, whose subscriptions the coordinator can read. */
+    @Override
     public boolean hasKnownSubscriptions() {
-        return members.isEmpty() || getProtocolType().equals(CONSUMER_PROTOCOL_TYPE);
+        return members.isEmpty() || getProtocolType().equals(StoredGroup.CONSUMER_PROTOCOL_TYPE);
     }
 
-    /** Matches the name of each topic that a member may be reading. */
+    @Override
     public Predicate<String> getSubscriptionFilter() {
         return hasKnownSubscriptions()
                 ? Subscriptions.parseTopicFilter(members.getAll(), rebalancer.getProtocolName())
                 : _ -> true;
     }
 
-    /** No offset's retention starts before this time. See {@link Membership#timestampMs}. */
+    @Override
     public long getRetentionStartMs() {
         return rebalancer.getRetentionStartMs();
     }
 
-    /** See {@link Membership#restartRetention}. */
+    @Override
     public void restartRetention(long timeMs) {
         rebalancer.restartRetention(timeMs);
     }
@@ -138,7 +148,7 @@ public final class Group {
         return new GroupDescription(CoordinatorError.NONE, getState(), getProtocolType(), protocolName, described);
     }
 
-    /** Cancels all timeouts and fails the pending requests with {@link CoordinatorError#NOT_COORDINATOR}. */
+    @Override
     public void close() {
         rebalancer.close();
     }

@@ -6,13 +6,19 @@ import io.runflat.coordinator.LogWriter;
 import io.runflat.groups.log.LogEntry.GroupChange;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupMemory;
+import io.runflat.replication.Shard;
 import java.util.random.RandomGenerator;
 
 /** What the groups of one coordinator share. */
 public record GroupContext(
         GroupConfig config,
         GroupMemory memory,
-        EventLoop loop,
+        Shard shard,
+        EventLoop assignorLoop,
         ClusterClock clock,
         RandomGenerator random,
-        LogWriter<GroupChange> writer) {}
+        LogWriter<GroupChange> writer) {
+    public EventLoop loop() {
+        return shard.getLoop();
+    }
+}

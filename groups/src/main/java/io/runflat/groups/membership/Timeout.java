@@ -5,21 +5,21 @@ import io.runflat.common.ScheduledTask;
 import org.jspecify.annotations.Nullable;
 
 /** Holds at most one scheduled task. */
-final class Timeout {
+public final class Timeout {
     private final EventLoop loop;
     private @Nullable ScheduledTask task;
 
-    Timeout(EventLoop loop) {
+    public Timeout(EventLoop loop) {
         this.loop = loop;
     }
 
     /** Replaces the scheduled task. */
-    void scheduleTask(long delayMs, Runnable action) {
+    public void scheduleTask(long delayMs, Runnable action) {
         cancelTask();
         task = loop.scheduleMs(delayMs, action);
     }
 
-    void cancelTask() {
+    public void cancelTask() {
         if (task != null) {
             task.cancel();
             task = null;

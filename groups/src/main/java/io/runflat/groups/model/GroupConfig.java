@@ -12,6 +12,8 @@ package io.runflat.groups.model;
  * @param initialRebalanceDelayMs {@code group.initial.rebalance.delay.ms}
  * @param minSessionTimeoutMs {@code group.min.session.timeout.ms}
  * @param maxSessionTimeoutMs {@code group.max.session.timeout.ms}
+ * @param consumerSessionTimeoutMs {@code group.consumer.session.timeout.ms}
+ * @param consumerHeartbeatIntervalMs {@code group.consumer.heartbeat.interval.ms}
  * @param maxGroupSize {@code group.max.size}
  * @param memoryBytes {@code group.memory.bytes}
  * @param snapshotMinBytes {@code offsets.snapshot.min.bytes}: the minimum growth of a partition between two snapshots
@@ -26,6 +28,8 @@ public record GroupConfig(
         int initialRebalanceDelayMs,
         int minSessionTimeoutMs,
         int maxSessionTimeoutMs,
+        int consumerSessionTimeoutMs,
+        int consumerHeartbeatIntervalMs,
         int maxGroupSize,
         long memoryBytes,
         long snapshotMinBytes) {
@@ -39,6 +43,8 @@ public record GroupConfig(
             0,
             6_000,
             1_800_000,
+            45_000,
+            1_000,
             Integer.MAX_VALUE,
             256 << 20,
             4 << 20);

@@ -16,5 +16,11 @@ public enum GroupState {
     STABLE,
     /** The group does not exist. */
     @WireTag(4)
-    DEAD
+    DEAD,
+    /** Of the consumer group protocol: the target assignment is outdated. */
+    @WireTag(5)
+    ASSIGNING,
+    /** Of the consumer group protocol: a member has not reached its target. */
+    @WireTag(6)
+    RECONCILING
 }

@@ -72,6 +72,10 @@ public final class Permissions {
         return acls == null ? UNRESTRICTED : acls.getVersion();
     }
 
+    public boolean allowsIfNoAcl() {
+        return allowIfNoAcl;
+    }
+
     public Subject getSubject() {
         return new Subject(principal, host);
     }

@@ -39,14 +39,17 @@ enum RequestClass {
                     LIST_OFFSETS,
                     OFFSET_FOR_LEADER_EPOCH,
                     DELETE_RECORDS -> PROPORTIONAL;
-            case METADATA, OFFSET_FETCH, JOIN_GROUP, SYNC_GROUP, DESCRIBE_CLUSTER -> QUERY;
+            case METADATA, OFFSET_FETCH, JOIN_GROUP, SYNC_GROUP, CONSUMER_GROUP_HEARTBEAT, DESCRIBE_CLUSTER -> QUERY;
             default -> ADMIN;
         };
     }
 
     /** Returns whether the API would invalidate or miss an earlier OffsetCommit that the coordinator still holds. */
     static boolean mustFollowCommits(short apiKey) {
-        return apiKey == ApiKeys.JOIN_GROUP.id || apiKey == ApiKeys.LEAVE_GROUP.id || apiKey == ApiKeys.OFFSET_FETCH.id;
+        return apiKey == ApiKeys.JOIN_GROUP.id
+                || apiKey == ApiKeys.LEAVE_GROUP.id
+                || apiKey == ApiKeys.CONSUMER_GROUP_HEARTBEAT.id
+                || apiKey == ApiKeys.OFFSET_FETCH.id;
     }
 
     /** Returns whether a coordinator orders the API's requests by their arrival. */

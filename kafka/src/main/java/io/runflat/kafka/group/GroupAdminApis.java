@@ -8,6 +8,7 @@ import io.runflat.groups.GroupCoordinators;
 import io.runflat.groups.model.GroupDescription;
 import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.GroupState;
+import io.runflat.groups.model.GroupType;
 import io.runflat.groups.model.ListingRequest;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
@@ -19,6 +20,7 @@ import io.runflat.kafka.protocol.ProtocolStrings;
 import io.runflat.metadata.security.AclOperation;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -37,7 +39,6 @@ import org.apache.kafka.common.protocol.Errors;
 /** DescribeGroups, ListGroups and DeleteGroups. */
 final class GroupAdminApis implements ApiFamily {
     private static final int FIRST_DESCRIBE_VERSION_WITH_NOT_FOUND = 6;
-    private static final String GROUP_TYPE = "classic";
 
     private static final int LISTING_ENTRY_BYTES = 32;
 
@@ -149,13 +150,16 @@ final class GroupAdminApis implements ApiFamily {
             ListGroupsRequestData request, Permissions permissions, GroupListing listing) {
         boolean listsAll = permissions.hasClusterOperation(AclOperation.DESCRIBE);
         Set<GroupState> states = Arrays.stream(GroupState.values())
-                .filter(state -> matchesFilter(request.statesFilter(), getStateName(state))
-                        && matchesFilter(request.typesFilter(), GROUP_TYPE))
+                .filter(state -> matchesFilter(request.statesFilter(), getStateName(state)))
+                .collect(Collectors.toSet());
+        Set<GroupType> types = Arrays.stream(GroupType.values())
+                .filter(type -> matchesFilter(request.typesFilter(), type.name()))
                 .collect(Collectors.toSet());
         return new ListGroupsResponseData()
                 .setErrorCode(toErrorCode(listing.error()))
                 .setGroups(listing.groups().stream()
                         .filter(group -> states.contains(group.state())
+                                && types.contains(group.getType())
                                 && ProtocolStrings.isEncodable(group.groupId())
                                 && ProtocolStrings.isEncodable(group.protocolType())
                                 && (listsAll || permissions.hasGroupOperation(AclOperation.DESCRIBE, group.groupId())))
@@ -163,7 +167,7 @@ final class GroupAdminApis implements ApiFamily {
                                 .setGroupId(group.groupId())
                                 .setProtocolType(group.protocolType())
                                 .setGroupState(getStateName(group.state()))
-                                .setGroupType(GROUP_TYPE))
+                                .setGroupType(group.getType().name().toLowerCase(Locale.ROOT)))
                         .toList());
     }
 
@@ -190,7 +194,7 @@ final class GroupAdminApis implements ApiFamily {
         return filter.isEmpty() || filter.stream().map(String::strip).anyMatch(value::equalsIgnoreCase);
     }
 
-    private static String getStateName(GroupState state) {
+    static String getStateName(GroupState state) {
         return org.apache.kafka.common.GroupState.valueOf(state.name()).toString();
     }
 }

@@ -6,10 +6,7 @@ import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.replication.Shards;
 import java.util.List;
 
-/**
- * The APIs of the classic group protocol. ConsumerGroupHeartbeat is not advertised, so a client with
- * {@code group.protocol=consumer} fails with an unsupported version error.
- */
+/** The APIs of consumer groups, in the classic protocol and in that of KIP-848. */
 public final class GroupApis implements ApiFamily {
     private final List<ApiFamily> families;
 
@@ -17,6 +14,8 @@ public final class GroupApis implements ApiFamily {
         this.families = List.of(
                 new FindCoordinatorApi(coordinators),
                 new MembershipApis(coordinators),
+                new ConsumerHeartbeatApi(coordinators),
+                new ConsumerGroupDescribeApi(coordinators, shards),
                 new OffsetWriteApis(coordinators, shards),
                 new OffsetFetchApi(coordinators, shards),
                 new GroupAdminApis(coordinators));

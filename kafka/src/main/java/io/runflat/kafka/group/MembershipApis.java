@@ -203,7 +203,7 @@ final class MembershipApis implements ApiFamily {
     }
 
     /** Kafka's tools show the host with a leading slash. */
-    private static String formatHost(SocketAddress address) {
+    static String formatHost(SocketAddress address) {
         return address instanceof InetSocketAddress internet ? "/" + internet.getHostString() : address.toString();
     }
 }

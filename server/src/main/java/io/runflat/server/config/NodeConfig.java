@@ -201,6 +201,8 @@ public final class NodeConfig {
                 values.getValue(Settings.GROUP_INITIAL_REBALANCE_DELAY_MS),
                 values.getValue(Settings.GROUP_MIN_SESSION_TIMEOUT_MS),
                 values.getValue(Settings.GROUP_MAX_SESSION_TIMEOUT_MS),
+                values.getValue(Settings.GROUP_CONSUMER_SESSION_TIMEOUT_MS),
+                values.getValue(Settings.GROUP_CONSUMER_HEARTBEAT_INTERVAL_MS),
                 values.getValue(Settings.GROUP_MAX_SIZE),
                 values.getValue(Settings.GROUP_MEMORY_BYTES),
                 values.getValue(Settings.OFFSETS_SNAPSHOT_MIN_BYTES));
@@ -237,6 +239,12 @@ public final class NodeConfig {
             throw values.createConflict(
                     Settings.NODE_ID,
                     "a broker's ID must differ from those in controller.quorum.voters " + voters.keySet());
+        }
+        int consumerIntervalMs = values.getValue(Settings.GROUP_CONSUMER_HEARTBEAT_INTERVAL_MS);
+        int consumerTimeoutMs = values.getValue(Settings.GROUP_CONSUMER_SESSION_TIMEOUT_MS);
+        if (consumerIntervalMs >= consumerTimeoutMs) {
+            throw new ConfigException("Invalid group.consumer.heartbeat.interval.ms=" + consumerIntervalMs
+                    + ": it must be lower than group.consumer.session.timeout.ms=" + consumerTimeoutMs);
         }
         int minSessionTimeoutMs = values.getValue(Settings.GROUP_MIN_SESSION_TIMEOUT_MS);
         int maxSessionTimeoutMs = values.getValue(Settings.GROUP_MAX_SESSION_TIMEOUT_MS);

@@ -247,6 +247,18 @@ final class Settings {
             createIntRange(1, MAX_VALUE),
             GROUPS.maxSessionTimeoutMs(),
             "The highest `session.timeout.ms` that a consumer may use.");
+    static final Setting<Integer> GROUP_CONSUMER_SESSION_TIMEOUT_MS = define(
+            "group.consumer.session.timeout.ms",
+            BROKER,
+            createIntRange(1, MAX_VALUE),
+            GROUPS.consumerSessionTimeoutMs(),
+            "The session timeout of members with `group.protocol=consumer`.");
+    static final Setting<Integer> GROUP_CONSUMER_HEARTBEAT_INTERVAL_MS = define(
+            "group.consumer.heartbeat.interval.ms",
+            BROKER,
+            createIntRange(1, MAX_VALUE),
+            GROUPS.consumerHeartbeatIntervalMs(),
+            "Their heartbeat interval, which must be lower than that timeout.");
     static final Setting<Integer> GROUP_MAX_SIZE = define(
             "group.max.size",
             BROKER,

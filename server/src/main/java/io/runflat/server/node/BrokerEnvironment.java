@@ -25,6 +25,7 @@ public record BrokerEnvironment(
         EventLoop controlLoop,
         List<EventLoop> shardLoops,
         CompactionWorker compactionWorker,
+        EventLoop assignorLoop,
         List<Disk> disks,
         Transport transport,
         RandomGenerator random,

@@ -62,6 +62,7 @@ public final class BrokerNode {
                 environment.transport(),
                 controllerChannel,
                 lifecycle.getClusterClock(),
+                environment.assignorLoop(),
                 random);
         lifecycle.getPeerMonitor().setIsolationListener(replicaManager::setIsolated);
         lifecycle.getPeerMonitor().setStalledPartitionSupplier(replicaManager::getStalledPartitions);

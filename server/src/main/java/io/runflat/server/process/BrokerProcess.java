@@ -133,6 +133,7 @@ final class BrokerProcess extends NodeProcess {
                         new BatchFilter(),
                         (int) Math.min(MAX_KEY_MAP_BYTES, Runtime.getRuntime().maxMemory() / 16),
                         new SecureRandom().nextLong()),
+                ThreadEventLoop.start("group-assignor"),
                 IntStream.range(0, config.getDirectories().size())
                         .mapToObj(this::createDisk)
                         .toList(),

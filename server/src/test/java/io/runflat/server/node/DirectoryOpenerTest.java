@@ -55,6 +55,7 @@ final class DirectoryOpenerTest {
                 process.createLoop("control"),
                 List.of(process.createLoop("shard")),
                 null,
+                null,
                 disks,
                 null,
                 scheduler.createRandom(),

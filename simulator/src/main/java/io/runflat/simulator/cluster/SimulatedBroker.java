@@ -58,6 +58,8 @@ public final class SimulatedBroker extends SimulatedMachine {
             250,
             1,
             60_000,
+            3_000,
+            300,
             10,
             GroupConfig.DEFAULTS.memoryBytes(),
             2_048);
@@ -245,6 +247,7 @@ public final class SimulatedBroker extends SimulatedMachine {
                 createLoop("control"),
                 shardLoops,
                 new CompactionWorker(createLoop("compaction"), new BatchFilter(), KEY_MAP_BYTES, getNodeId()),
+                createLoop("group-assignor"),
                 disks.stream().map(disk -> attachDisk(process, disk)).toList(),
                 transport,
                 scheduler.createRandom(),

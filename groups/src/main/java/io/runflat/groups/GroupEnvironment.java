@@ -1,0 +1,15 @@
+package io.runflat.groups;
+
+import io.runflat.common.ClusterClock;
+import io.runflat.common.EventLoop;
+import io.runflat.groups.model.GroupConfig;
+import io.runflat.groups.model.GroupMemory;
+import java.util.function.BooleanSupplier;
+
+/**
+ * What the coordinators of one broker share.
+ *
+ * @param assignorLoop computes the assignments of large groups, and matches patterns
+ */
+record GroupEnvironment(
+        GroupConfig config, GroupMemory memory, BooleanSupplier hasLease, ClusterClock clock, EventLoop assignorLoop) {}

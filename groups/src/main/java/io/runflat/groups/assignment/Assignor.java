@@ -1,0 +1,45 @@
+package io.runflat.groups.assignment;
+
+import io.runflat.common.PartitionId;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Each assignor returns its own result unchanged. Targets are therefore not stored: a new coordinator computes them
+ * from the members' partitions, and moves none in a stable group.
+ */
+public enum Assignor {
+    UNIFORM,
+    RANGE;
+
+    public static @Nullable Assignor findAssignor(@Nullable String name) {
+        return Arrays.stream(values())
+                .filter(assignor -> assignor.getName().equals(name))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the most requested assignor, and the first of this enum in a tie. */
+    public static Assignor selectAssignor(List<String> requestedNames) {
+        return Collections.max(
+                List.of(values()),
+                Comparator.comparingInt(assignor -> Collections.frequency(requestedNames, assignor.getName())));
+    }
+
+    public String getName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns the partitions of each member, in the order of {@code members}. */
+    public List<Set<PartitionId>> assignPartitions(List<AssignorInput> members) {
+        return switch (this) {
+            case UNIFORM -> new UniformAssignor(members).assignPartitions();
+            case RANGE -> RangeAssignor.assignPartitions(members);
+        };
+    }
+}

@@ -1,0 +1,226 @@
+package io.runflat.groups.consumer;
+
+import io.runflat.common.PartitionId;
+import io.runflat.coordinator.CoordinatorError;
+import io.runflat.groups.log.ConsumerUpdateBuilder;
+import io.runflat.groups.log.HeapEstimates;
+import io.runflat.groups.log.LogEntry.ConsumerUpdate;
+import io.runflat.groups.log.LogEntry.Membership;
+import io.runflat.groups.log.StoredConsumers;
+import io.runflat.groups.log.SubscriptionPool;
+import io.runflat.groups.membership.GroupContext;
+import io.runflat.groups.model.ConsumerMember;
+import io.runflat.groups.model.GroupMemory;
+import io.runflat.groups.model.Subscription;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members of one group, and their path to the log. A partition is free only once the log shows that its owner has
+ * given it up. So whichever of the later changes are committed, no partition has two owners. Owned by the shard's event
+ * loop.
+ */
+final class ConsumerMembers implements UpdateWriter.Source {
+    private final GroupContext context;
+    private final Runnable onUnused;
+    private final UpdateWriter writer;
+    private final GroupMemory.Reservation memory;
+    private final SortedMap<String, MemberSession> sessions = new TreeMap<>();
+    private final Map<String, MemberSession> sessionsByInstance = new HashMap<>();
+    private final SubscriptionPool subscriptions = new SubscriptionPool();
+    private final Set<PartitionId> ownedPartitions = new HashSet<>();
+    private final String groupId;
+    private int epoch;
+    private long retentionStartMs;
+    private long memberBytes;
+    private long assignorInputVersion;
+
+    /** {@code onUnused} runs when the log shows that no member is left. */
+    ConsumerMembers(
+            Membership stored, Collection<StoredConsumers.Entry> entries, GroupContext context, Runnable onUnused) {
+        this.context = context;
+        this.onUnused = onUnused;
+        this.groupId = stored.groupId();
+        this.epoch = stored.generation();
+        this.retentionStartMs = stored.timestampMs();
+        this.writer = new UpdateWriter(context, this);
+        this.memory = context.memory().reserveBytes(0);
+        entries.forEach(entry -> insertSession(entry.member(), entry.subscription()));
+    }
+
+    Collection<MemberSession> getSessions() {
+        return Collections.unmodifiableCollection(sessions.values());
+    }
+
+    @Nullable
+    MemberSession findSession(String memberId) {
+        return sessions.get(memberId);
+    }
+
+    @Nullable
+    MemberSession findStaticSession(@Nullable String instanceId) {
+        return sessionsByInstance.get(instanceId);
+    }
+
+    boolean hasSubscription(Subscription subscription) {
+        return subscriptions.getSubscriptions().contains(subscription);
+    }
+
+    boolean isFree(PartitionId partitionId) {
+        return !ownedPartitions.contains(partitionId);
+    }
+
+    /** Changes with the set of members, their subscriptions and their preferred assignors. */
+    long getAssignorInputVersion() {
+        return assignorInputVersion;
+    }
+
+    /** The subscribed topics have changed. */
+    void invalidateAssignorInput() {
+        assignorInputVersion++;
+    }
+
+    int getEpoch() {
+        return epoch;
+    }
+
+    int raiseEpoch() {
+        return ++epoch;
+    }
+
+    long getRetentionStartMs() {
+        return retentionStartMs;
+    }
+
+    void restartRetention(long timeMs) {
+        retentionStartMs = Membership.restartTimestamp(retentionStartMs, timeMs);
+    }
+
+    MemberSession addMember(ConsumerMember member, Subscription subscription) {
+        writer.recordChange(member.identity().memberId(), List.of());
+        return insertSession(member, subscription);
+    }
+
+    /** The partitions stay owned. The log has the removal first, or applies both changes at once by the instance ID. */
+    MemberSession replaceStaticMember(MemberSession previous, ConsumerMember successor) {
+        deleteSession(previous);
+        writer.recordChange(previous.getId(), List.of());
+        MemberSession session = addMember(successor, previous.subscription);
+        releaseSubscription(previous.subscription);
+        return session;
+    }
+
+    void updateMember(MemberSession session, ConsumerMember member) {
+        ConsumerMember previous = session.member;
+        if (!member.equals(previous)) {
+            Set<PartitionId> owned = member.listOwnedPartitions();
+            Set<PartitionId> released = previous.listOwnedPartitions();
+            released.removeAll(owned);
+            ownedPartitions.addAll(owned);
+            if (!Objects.equals(
+                    member.profile().assignorName(), previous.profile().assignorName())) {
+                assignorInputVersion++;
+            }
+            session.member = member;
+            addMemberBytes(HeapEstimates.estimateConsumer(member) - HeapEstimates.estimateConsumer(previous));
+            writer.recordChange(session.getId(), released);
+        }
+    }
+
+    void updateSubscription(MemberSession session, Subscription subscription) {
+        Subscription previous = session.subscription;
+        if (!subscription.equals(previous)) {
+            session.subscription = subscriptions.addReference(subscription);
+            releaseSubscription(previous);
+            writer.recordChange(session.getId(), List.of());
+        }
+    }
+
+    void removeMember(MemberSession session) {
+        deleteSession(session);
+        releaseSubscription(session.subscription);
+        writer.recordChange(session.getId(), session.member.listOwnedPartitions());
+    }
+
+    /** See {@link UpdateWriter#awaitCommit}. */
+    void awaitCommit(String memberId, Consumer<CoordinatorError> callback) {
+        writer.awaitCommit(memberId, callback);
+    }
+
+    boolean isUnused() {
+        return sessions.isEmpty() && writer.isIdle();
+    }
+
+    void close() {
+        sessions.values().forEach(MemberSession::cancelTimeouts);
+        sessions.clear();
+        writer.close();
+        memory.releaseBytes();
+    }
+
+    @Override
+    public StoredConsumers.@Nullable Entry findEntry(String memberId) {
+        MemberSession session = sessions.get(memberId);
+        return session == null ? null : new StoredConsumers.Entry(session.member, session.subscription);
+    }
+
+    @Override
+    public ConsumerUpdate buildUpdate(ConsumerUpdateBuilder builder) {
+        return builder.buildUpdate(groupId, epoch, retentionStartMs);
+    }
+
+    @Override
+    public void onReleased(List<PartitionId> partitionIds) {
+        partitionIds.forEach(ownedPartitions::remove);
+    }
+
+    @Override
+    public void onIdle() {
+        if (isUnused()) {
+            onUnused.run();
+        }
+    }
+
+    private MemberSession insertSession(ConsumerMember member, Subscription subscription) {
+        MemberSession session = new MemberSession(member, subscriptions.addReference(subscription), context.loop());
+        sessions.put(session.getId(), session);
+        if (member.identity().instanceId() != null) {
+            sessionsByInstance.put(member.identity().instanceId(), session);
+        }
+        ownedPartitions.addAll(member.listOwnedPartitions());
+        assignorInputVersion++;
+        addMemberBytes(HeapEstimates.estimateConsumer(member));
+        return session;
+    }
+
+    private void deleteSession(MemberSession session) {
+        session.cancelTimeouts();
+        sessions.remove(session.getId());
+        sessionsByInstance.remove(session.member.identity().instanceId());
+        addMemberBytes(-HeapEstimates.estimateConsumer(session.member));
+    }
+
+    /** With its last subscriber, the group may give up a topic. */
+    private void releaseSubscription(Subscription subscription) {
+        if (subscriptions.removeReference(subscription)) {
+            retentionStartMs = context.clock().estimateWriteTimeMs();
+        }
+        assignorInputVersion++;
+        addMemberBytes(0);
+    }
+
+    private void addMemberBytes(long byteCount) {
+        memberBytes += byteCount;
+        memory.setBytes(memberBytes + subscriptions.getHeapBytes());
+    }
+}

@@ -1,0 +1,223 @@
+package io.runflat.groups.consumer;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.PartitionId;
+import io.runflat.coordinator.CoordinatorError;
+import io.runflat.groups.log.HeapEstimates;
+import io.runflat.groups.membership.GroupContext;
+import io.runflat.groups.model.ConsumerHeartbeat;
+import io.runflat.groups.model.ConsumerHeartbeat.Result;
+import io.runflat.groups.model.ConsumerMember;
+import io.runflat.groups.model.MemberIdentity;
+import io.runflat.groups.model.Subscription;
+import java.util.Collections;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Validates the heartbeats of one group and runs its members' timers. A response waits until the member's state is
+ * committed, so a new coordinator contradicts none. Owned by the shard's event loop.
+ */
+final class HeartbeatProcessor {
+    private static final Logger LOG = LoggerFactory.getLogger(HeartbeatProcessor.class);
+
+    private final String groupId;
+    private final GroupContext context;
+    private final ConsumerMembers members;
+    private final TargetAssignment target;
+
+    /** Gives each member a whole session timeout and rebalance timeout. */
+    HeartbeatProcessor(String groupId, GroupContext context, ConsumerMembers members, TargetAssignment target) {
+        this.groupId = groupId;
+        this.context = context;
+        this.members = members;
+        this.target = target;
+        for (MemberSession session : members.getSessions()) {
+            renewSession(session);
+            restartRevocationTimeout(session);
+        }
+    }
+
+    void processHeartbeat(ConsumerHeartbeat request, Consumer<Result> callback) {
+        MemberSession session = members.findSession(request.member().memberId());
+        if (request.epoch() == ConsumerHeartbeat.JOIN_EPOCH) {
+            joinMember(request, session, callback);
+            return;
+        }
+        CoordinatorError error = checkMember(request, session);
+        if (session == null || error != CoordinatorError.NONE) {
+            callback.accept(Result.createFailure(error));
+        } else if (request.epoch() < 0) {
+            leaveGroup(session, request.epoch() == ConsumerHeartbeat.STATIC_LEAVE_EPOCH);
+            sendResult(new Result(CoordinatorError.NONE, session.getId(), request.epoch(), 0, null), callback);
+        } else if (!admitGrowth(request, session)) {
+            callback.accept(Result.createFailure(CoordinatorError.GROUP_MAX_SIZE_REACHED));
+        } else {
+            sendResult(advanceMember(session, request), callback);
+        }
+    }
+
+    private CoordinatorError checkMember(ConsumerHeartbeat request, @Nullable MemberSession session) {
+        MemberSession instance = members.findStaticSession(request.member().instanceId());
+        if (instance != null && !instance.equals(session)) {
+            return CoordinatorError.FENCED_INSTANCE_ID;
+        }
+        if (session == null) {
+            return CoordinatorError.UNKNOWN_MEMBER_ID;
+        }
+        ConsumerMember member = session.member;
+        boolean hasMissedResponse = request.epoch() == member.previousEpoch()
+                && session.reportedEpoch != member.epoch()
+                && request.ownedPartitions() != null
+                && member.listOwnedPartitions().containsAll(request.ownedPartitions());
+        return request.epoch() < 0 || (!member.hasLeft() && (request.epoch() == member.epoch() || hasMissedResponse))
+                ? CoordinatorError.NONE
+                : CoordinatorError.FENCED_MEMBER_EPOCH;
+    }
+
+    private void joinMember(ConsumerHeartbeat request, @Nullable MemberSession known, Consumer<Result> callback) {
+        MemberSession instance = members.findStaticSession(request.member().instanceId());
+        CoordinatorError error = checkJoin(request, known, instance);
+        if (error != CoordinatorError.NONE) {
+            callback.accept(Result.createFailure(error));
+            return;
+        }
+        MemberSession session = known != null ? known : createSession(request, instance);
+        sendResult(advanceMember(session, request), result -> {
+            if (result.error() != CoordinatorError.NONE
+                    && request.member().memberId().isEmpty()
+                    && session.equals(members.findSession(session.getId()))) {
+                // The client never learns this ID, and joins again without one.
+                leaveGroup(session, true);
+            }
+            callback.accept(result);
+        });
+    }
+
+    private CoordinatorError checkJoin(
+            ConsumerHeartbeat request, @Nullable MemberSession known, @Nullable MemberSession instance) {
+        if (known != null && !known.member.identity().equals(request.member())) {
+            return CoordinatorError.FENCED_INSTANCE_ID;
+        }
+        if (known == null && instance != null && !instance.member.hasLeft()) {
+            return CoordinatorError.UNRELEASED_INSTANCE_ID;
+        }
+        MemberSession previous = known != null ? known : instance;
+        boolean isFull = previous == null
+                && members.getSessions().size() >= context.config().maxGroupSize();
+        return isFull || !admitGrowth(request, previous)
+                ? CoordinatorError.GROUP_MAX_SIZE_REACHED
+                : CoordinatorError.NONE;
+    }
+
+    private boolean admitGrowth(ConsumerHeartbeat request, @Nullable MemberSession session) {
+        Subscription subscription =
+                request.mergeSubscription(session == null ? Subscription.NONE : session.subscription);
+        long growthBytes = session == null
+                ? HeapEstimates.estimateConsumer(ConsumerMember.createUnassigned(request.member(), request.profile()))
+                : 0;
+        if ((session == null || !subscription.equals(session.subscription)) && !members.hasSubscription(subscription)) {
+            growthBytes += HeapEstimates.estimateSubscription(subscription);
+        }
+        return context.memory()
+                .admitGrowth(2 * growthBytes, members.getSessions().isEmpty());
+    }
+
+    private MemberSession createSession(ConsumerHeartbeat request, @Nullable MemberSession predecessor) {
+        String memberId = request.member().memberId().isEmpty()
+                ? new UUID(context.random().nextLong(), context.random().nextLong()).toString()
+                : request.member().memberId();
+        MemberIdentity identity = new MemberIdentity(memberId, request.member().instanceId());
+        LOG.info("Member {} joins group {}", memberId, groupId);
+        if (predecessor == null) {
+            return members.addMember(
+                    ConsumerMember.createUnassigned(identity, request.profile()),
+                    request.mergeSubscription(Subscription.NONE));
+        }
+        CodeProbes.recordHit("groups.static_consumer_replaced");
+        ConsumerMember previous = predecessor.member;
+        return members.replaceStaticMember(
+                predecessor,
+                new ConsumerMember(identity, request.profile(), 0, 0, false, previous.assigned(), previous.revoking()));
+    }
+
+    private Result advanceMember(MemberSession session, ConsumerHeartbeat request) {
+        ConsumerMember previous = session.member;
+        members.updateSubscription(session, request.mergeSubscription(session.subscription));
+        members.updateMember(session, previous.withProfile(request.mergeProfile(previous.profile())));
+        target.refreshTarget();
+        Set<PartitionId> partitions = target.findPartitions(session.getId());
+        members.updateMember(
+                session,
+                Reconciler.reconcileMember(session.member, request, partitions, members::isFree, members::raiseEpoch));
+
+        ConsumerMember member = session.member;
+        session.reportedEpoch = request.epoch();
+        renewSession(session);
+        if (!member.revoking().equals(previous.revoking())) {
+            restartRevocationTimeout(session);
+        }
+        Set<PartitionId> assigned = member.assigned().keySet();
+        session.hasConfirmedAssignment = request.epoch() == member.epoch()
+                && member.assigned().equals(previous.assigned())
+                && (request.ownedPartitions() == null
+                        ? session.hasConfirmedAssignment
+                        : request.ownedPartitions().equals(assigned));
+        boolean isWaiting = !target.isCurrent() || partitions == null || !assigned.containsAll(partitions);
+        return new Result(
+                CoordinatorError.NONE,
+                session.getId(),
+                member.epoch(),
+                session.computeIntervalMs(isWaiting, context.config().consumerHeartbeatIntervalMs()),
+                session.hasConfirmedAssignment && request.topicNames() == null ? null : assigned);
+    }
+
+    private void leaveGroup(MemberSession session, boolean expectsSuccessor) {
+        ConsumerMember member = session.member;
+        if (!expectsSuccessor || member.identity().instanceId() == null) {
+            removeMember(session, "it has left");
+            return;
+        }
+        members.updateMember(
+                session,
+                new ConsumerMember(
+                        member.identity(),
+                        member.profile(),
+                        member.epoch(),
+                        member.previousEpoch(),
+                        true,
+                        member.assigned(),
+                        Collections.emptySortedMap()));
+        renewSession(session);
+        restartRevocationTimeout(session);
+    }
+
+    private void sendResult(Result result, Consumer<Result> callback) {
+        members.awaitCommit(
+                result.memberId(),
+                error -> callback.accept(error == CoordinatorError.NONE ? result : Result.createFailure(error)));
+    }
+
+    private void renewSession(MemberSession session) {
+        session.sessionTimeout.scheduleTask(
+                context.config().consumerSessionTimeoutMs(), () -> removeMember(session, "its session has timed out"));
+    }
+
+    private void restartRevocationTimeout(MemberSession session) {
+        session.revocationTimeout.cancelTask();
+        if (!session.member.revoking().isEmpty()) {
+            session.revocationTimeout.scheduleTask(
+                    session.member.profile().rebalanceTimeoutMs(),
+                    () -> removeMember(session, "it has not revoked its partitions within its rebalance timeout"));
+        }
+    }
+
+    void removeMember(MemberSession session, String reason) {
+        LOG.info("Group {} removes member {}, because {}", groupId, session.getId(), reason);
+        members.removeMember(session);
+    }
+}

@@ -1,0 +1,42 @@
+package io.runflat.groups.membership;
+
+import io.runflat.coordinator.CoordinatorError;
+import io.runflat.groups.model.CommitRequest;
+import io.runflat.groups.model.GroupListing;
+import io.runflat.groups.model.GroupState;
+import io.runflat.groups.model.ItemErrors;
+import io.runflat.groups.model.MemberIdentity;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** A group on its coordinator, in either protocol. Owned by the shard's event loop. */
+public interface LiveGroup {
+    String getId();
+
+    GroupState getState();
+
+    GroupListing.Entry createListingEntry();
+
+    /** An identity without a member ID names a static member by its instance ID. */
+    ItemErrors<MemberIdentity> processLeave(List<MemberIdentity> identities);
+
+    /** Checks the sender of an offset commit. */
+    CoordinatorError admitCommit(CommitRequest request);
+
+    /** Returns whether the group has no members or only consumers, whose subscriptions the coordinator can read. */
+    boolean hasKnownSubscriptions();
+
+    /** Matches the name of each topic that a member may be reading. */
+    Predicate<String> getSubscriptionFilter();
+
+    /**
+     * No offset's retention starts before this time. See {@link io.runflat.groups.log.LogEntry.Membership#timestampMs}.
+     */
+    long getRetentionStartMs();
+
+    /** See {@link io.runflat.groups.log.LogEntry.Membership#restartRetention}. */
+    void restartRetention(long timeMs);
+
+    /** Cancels all timeouts and fails the pending requests with {@link CoordinatorError#NOT_COORDINATOR}. */
+    void close();
+}
