@@ -16,6 +16,10 @@ public record MetadataDelta(List<TopicInfo> removedTopics, List<TopicChange> cha
      *     changed
      */
     public record TopicChange(@Nullable TopicInfo previous, TopicInfo topic, List<Integer> partitionIndexes) {
+        public boolean hasConfigChanged() {
+            return previous != null && !previous.config().equals(topic.config());
+        }
+
         public @Nullable PartitionInfo findPreviousPartition(int index) {
             return previous == null || index >= previous.partitions().size()
                     ? null

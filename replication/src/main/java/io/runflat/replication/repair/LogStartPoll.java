@@ -12,12 +12,10 @@ import io.runflat.storage.PartitionLog;
  * Asks the leader for its log start while a follower's directory is full, because such a follower may have no stream.
  */
 final class LogStartPoll {
-    private static final long INTERVAL_MS = 2_000;
 
     private final ReplicaState replica;
     private final RangeFetchScheduler.StepQueue queue;
     private final RangePeers peers;
-    private final ScheduledTask timer;
     private boolean running;
     private boolean stopped;
 
@@ -25,12 +23,10 @@ final class LogStartPoll {
         this.replica = replica;
         this.queue = queue;
         this.peers = peers;
-        this.timer = replica.getShard().getLoop().schedulePeriodic(INTERVAL_MS, this::pollIfFull);
     }
 
-    private void pollIfFull() {
+    void startPoll() {
         if (!running
-                && replica.getDirectory().getHealth() == DirectoryHealth.FULL
                 && replica.getLog().getStartOffset() < replica.getLog().getCommittedOffset()) {
             running = true;
             queue.submitStep(this::sendRequest);
@@ -39,7 +35,6 @@ final class LogStartPoll {
 
     void stop() {
         stopped = true;
-        timer.cancel();
         peers.closeConnection();
     }
 

@@ -1,5 +1,10 @@
 package io.runflat.replication.repair;
 
+import io.runflat.common.PartitionId;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.runflat.common.EventLoop;
 import io.runflat.transport.Transport;
 import java.util.ArrayDeque;
@@ -63,6 +68,9 @@ public final class RangeFetchScheduler {
     /** The fetches of any kind that write to a degraded directory, for which the others must not wait. */
     final StepQueue degradedFetches;
 
+    /** May include replicas that have become complete since the last sample. */
+    final Set<RangeFetcher> incompleteReplicas = new LinkedHashSet<>();
+
     public RangeFetchScheduler(EventLoop loop, Transport transport) {
         this.transport = transport;
         this.repairs = new StepQueue(loop, MAX_RUNNING_REPAIRS);
@@ -71,5 +79,17 @@ public final class RangeFetchScheduler {
         this.readerFetches = new StepQueue(loop, MAX_RUNNING_READER_FETCHES);
         this.logStartPolls = new StepQueue(loop, MAX_RUNNING_LOG_START_POLLS);
         this.degradedFetches = new StepQueue(loop, MAX_RUNNING_DEGRADED_FETCHES);
+    }
+
+    /** Has an entry for each incomplete replica that should backfill. */
+    public Map<PartitionId, Long> sampleRemainingBackfillBytes() {
+        incompleteReplicas.removeIf(fetcher -> fetcher.getReplica().isComplete());
+        Map<PartitionId, Long> remainingBytes = new LinkedHashMap<>();
+        for (RangeFetcher fetcher : incompleteReplicas) {
+            if (fetcher.getReplica().shouldBackfill()) {
+                remainingBytes.put(fetcher.getReplica().getId(), fetcher.getRemainingBackfillBytes());
+            }
+        }
+        return remainingBytes;
     }
 }

@@ -1,5 +1,8 @@
 package io.runflat.replication.repair;
 
+import io.runflat.common.DirectoryHealth;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
 import io.runflat.common.CodeProbes;
 import io.runflat.replication.state.ReplicaState;
 import org.slf4j.Logger;
@@ -13,77 +16,120 @@ public final class RangeFetcher {
     /** Many backfills may wait for the background budget of one busy peer. */
     static final long BACKFILL_TIMEOUT_MS = 15_000;
 
-    private final ReaderPlan readerPlan;
-    private final FetchSweep repair;
-    private final FetchSweep backfill;
-    private final FetchSweep readerFetch;
-    private final LogStartPoll logStartPoll;
+    public static final long LOG_START_POLL_INTERVAL_MS = 2_000;
 
-    public RangeFetcher(ReplicaState replica, RangeFetchScheduler scheduler) {
-        replica.getLog()
-                .getRanges()
-                .setAuditor(
-                        (range, callback) -> new PeerAudit(replica, scheduler.transport, range.endOffset(), callback)
-                                .auditFrom(range.startOffset()));
-        this.readerPlan = new ReaderPlan(replica.getLog());
-        this.logStartPoll = new LogStartPoll(
-                replica, scheduler.logStartPolls, new RangePeers(replica, scheduler.transport, REPAIR_TIMEOUT_MS));
-        this.repair = new FetchSweep(
+    private final ReplicaState replica;
+    private final RangeFetchScheduler scheduler;
+    /** Null until the log lacks a range, which most logs never do. */
+    private @Nullable Sweeps sweeps;
+
+    private @Nullable LogStartPoll logStartPoll;
+    private boolean stopped;
+
+    private final class Sweeps {
+        private final ReaderPlan readerPlan = new ReaderPlan(replica.getLog());
+        private final FetchSweep repair = new FetchSweep(
                 replica,
                 new RepairPlan(replica.getLog()),
                 () -> scheduler.repairs,
                 scheduler.degradedFetches,
                 new RangePeers(replica, scheduler.transport, REPAIR_TIMEOUT_MS),
                 sizeBytes -> LOG.warn("Repaired {} with {} bytes from its peers", replica, sizeBytes));
-        this.backfill = new FetchSweep(
+        private final FetchSweep backfill = new FetchSweep(
                 replica,
                 new BackfillPlan(replica),
                 () -> replica.isThrottled() ? scheduler.throttledBackfills : scheduler.backfills,
                 scheduler.degradedFetches,
                 new RangePeers(replica, scheduler.transport, BACKFILL_TIMEOUT_MS),
                 sizeBytes -> LOG.debug("Backfilled {} with {} bytes from its peers", replica, sizeBytes));
-        this.readerFetch = new FetchSweep(
+        private final FetchSweep readerFetch = new FetchSweep(
                 replica,
                 readerPlan,
                 () -> scheduler.readerFetches,
                 scheduler.degradedFetches,
                 new RangePeers(replica, scheduler.transport, REPAIR_TIMEOUT_MS),
                 _ -> CodeProbes.recordHit("replication.fetched_for_reader"));
+        private final List<FetchSweep> all = List.of(repair, backfill, readerFetch);
+    }
+
+    public RangeFetcher(ReplicaState replica, RangeFetchScheduler scheduler) {
+        this.replica = replica;
+        this.scheduler = scheduler;
+        replica.getLog()
+                .getRanges()
+                .setAuditor(
+                        (range, callback) -> new PeerAudit(replica, scheduler.transport, range.endOffset(), callback)
+                                .auditFrom(range.startOffset()));
     }
 
     /** Starts at once if the log has a damaged or an absent range. */
     public void requestRepair() {
-        repair.requestSweep();
-        backfill.requestSweep();
+        if (!stopped && RepairPlan.findDamagedRange(replica.getLog(), 0) != null) {
+            getSweeps().repair.requestSweep();
+        }
+        requestBackfill();
     }
 
     /** Starts at once if the replica should backfill, which a metadata change may have decided. */
     public void requestBackfill() {
-        backfill.requestSweep();
+        if (!stopped && !replica.isComplete()) {
+            scheduler.incompleteReplicas.add(this);
+            getSweeps().backfill.requestSweep();
+        }
     }
 
     /** A reader waits at the absent {@code offset}. The log's listener is told when it has arrived. */
     public void fetchForReader(long offset) {
-        readerPlan.requestOffset(offset);
-        readerFetch.requestSweepIfIdle();
+        if (!stopped) {
+            getSweeps().readerPlan.requestOffset(offset);
+            getSweeps().readerFetch.requestSweepIfIdle();
+        }
     }
 
-    /** The bytes that backfill has received for a range that is still absent. */
-    public long getPendingBackfillBytes() {
-        return backfill.getPendingBytes();
+    /** Called every {@link #LOG_START_POLL_INTERVAL_MS} while a directory is full; see {@link LogStartPoll}. */
+    public void pollLogStart() {
+        if (replica.getDirectory().getHealth() == DirectoryHealth.FULL) {
+            if (logStartPoll == null) {
+                logStartPoll = new LogStartPoll(
+                        replica,
+                        scheduler.logStartPolls,
+                        new RangePeers(replica, scheduler.transport, REPAIR_TIMEOUT_MS));
+            }
+            logStartPoll.startPoll();
+        }
+    }
+
+    ReplicaState getReplica() {
+        return replica;
+    }
+
+    /** Excludes the bytes that backfill has received for a range that is still absent. */
+    long getRemainingBackfillBytes() {
+        return Math.max(0, replica.getLog().getRanges().getAbsentBytes() - getSweeps().backfill.getPendingBytes());
     }
 
     /** A broker was fenced, restarted or changed its health. */
     public void onBrokersChanged() {
-        repair.onBrokersChanged();
-        backfill.onBrokersChanged();
-        readerFetch.onBrokersChanged();
+        if (sweeps != null) {
+            sweeps.all.forEach(FetchSweep::onBrokersChanged);
+        }
     }
 
     public void stop() {
-        repair.stop();
-        backfill.stop();
-        readerFetch.stop();
-        logStartPoll.stop();
+        stopped = true;
+        scheduler.incompleteReplicas.remove(this);
+        if (sweeps != null) {
+            sweeps.all.forEach(FetchSweep::stop);
+        }
+        if (logStartPoll != null) {
+            logStartPoll.stop();
+        }
+    }
+
+    private Sweeps getSweeps() {
+        if (sweeps == null) {
+            sweeps = new Sweeps();
+        }
+        return sweeps;
     }
 }

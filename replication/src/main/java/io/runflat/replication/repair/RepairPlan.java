@@ -30,7 +30,7 @@ final class RepairPlan implements FetchPlan {
 
     @Override
     public boolean hasRanges() {
-        return findDamagedRange(0) != null;
+        return findDamagedRange(log, 0) != null;
     }
 
     @Override
@@ -41,7 +41,7 @@ final class RepairPlan implements FetchPlan {
 
     @Override
     public RangeFetch.@Nullable Target chooseTarget() {
-        OffsetRange damaged = findDamagedRange(nextOffset);
+        OffsetRange damaged = findDamagedRange(log, nextOffset);
         if (damaged == null) {
             return null;
         }
@@ -74,12 +74,13 @@ final class RepairPlan implements FetchPlan {
                 .orElse(endOffset);
     }
 
-    private @Nullable OffsetRange findDamagedRange(long offset) {
+    static @Nullable OffsetRange findDamagedRange(PartitionLog log, long offset) {
         OffsetRange corrupt = log.getDamage().findCorruptRange(offset);
         OffsetRange lost = log.getDamage().findLostRange(offset);
-        return Stream.of(log.getRanges().findStaleRange(offset), corrupt, lost)
-                .filter(Objects::nonNull)
-                .min(Comparator.comparingLong(OffsetRange::startOffset))
-                .orElse(null);
+        return selectEarlier(selectEarlier(log.getRanges().findStaleRange(offset), corrupt), lost);
+    }
+
+    private static @Nullable OffsetRange selectEarlier(@Nullable OffsetRange first, @Nullable OffsetRange second) {
+        return first == null || (second != null && second.startOffset() < first.startOffset()) ? second : first;
     }
 }

@@ -1,5 +1,7 @@
 package io.runflat.replication.shard;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
@@ -11,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class BrokerChanges {
     private BrokerChanges() {}
 
-    static boolean affectReplication(ClusterImage previous, ClusterImage current) {
+    static Set<Integer> findChangedBrokers(ClusterImage previous, ClusterImage current) {
         return current.brokers().values().stream()
-                .anyMatch(broker -> hasChanged(previous.brokers().get(broker.id()), broker));
+                .filter(broker -> hasChanged(previous.brokers().get(broker.id()), broker)).map(BrokerInfo::id).collect(Collectors.toSet());
     }
 
     private static boolean hasChanged(@Nullable BrokerInfo previous, BrokerInfo current) {

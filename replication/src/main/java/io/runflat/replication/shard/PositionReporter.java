@@ -135,7 +135,7 @@ final class PositionReporter {
         requestInFlight = true;
         nextReportTimeMs = shard.getTimeMs() + REPEAT_INTERVAL_MS;
         // The replies omit the logs of a failed directory, which the controller may not know to have failed.
-        boolean isSearchComplete = isSearching && !logs.hasFailedDirectory();
+        boolean isSearchComplete = isSearching && !logs.hasDirectoryWithHealth(DirectoryHealth.FAILED);
         ReportPositionsRequest request = new ReportPositionsRequest(
                 shard.getBrokerId(),
                 shard.getBrokerEpoch(),

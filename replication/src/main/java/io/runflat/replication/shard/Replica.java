@@ -84,16 +84,16 @@ final class Replica implements Partition, PartitionLog.Listener {
         return leader;
     }
 
-    long getRemainingBackfillBytes() {
-        return Math.max(0, log.getRanges().getAbsentBytes() - rangeFetcher.getPendingBackfillBytes());
+    void pollLogStart() {
+        rangeFetcher.pollLogStart();
     }
 
-    void applyTopic(TopicInfo topic) {
+    /** Called after a change of the partition, or of the configuration of its topic. */
+    void applyChange(boolean hasConfigChanged) {
         PartitionInfo previous = state.getInfo();
         boolean wasAdmitted = state.isAdmitted();
-        TopicConfig previousConfig = state.getTopic().config();
-        state.setTopic(topic);
-        if (!topic.config().equals(previousConfig)) {
+        state.updateInfo();
+        if (hasConfigChanged) {
             applyConfig();
         }
         PartitionInfo info = state.getInfo();

@@ -1,5 +1,6 @@
 package io.runflat.replication.shard;
 
+import io.runflat.metadata.MetadataDelta;
 import io.runflat.common.Clock;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.EventLoop;
@@ -93,6 +94,7 @@ public final class ReplicaManager implements Shards, MetadataListener {
 
     @Override
     public void applyImage(ClusterImage newImage, Runnable onApplied) {
+        MetadataDelta delta = MetadataDelta.compareImages(image, newImage);
         // The extra count delays onApplied until the image is published.
         AtomicInteger remainingCount = new AtomicInteger(shards.size() + 1);
         Runnable countDown = () -> {
@@ -102,7 +104,7 @@ public final class ReplicaManager implements Shards, MetadataListener {
         };
         for (ReplicaShard shard : shards) {
             shard.getLoop().execute(() -> {
-                shard.applyImage(newImage);
+                shard.applyImage(newImage, delta);
                 countDown.run();
             });
         }

@@ -1,5 +1,8 @@
 package io.runflat.replication.shard;
 
+import io.runflat.replication.repair.RangeFetcher;
+import io.runflat.common.DirectoryHealth;
+import io.runflat.metadata.MetadataDelta;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.EventLoop;
@@ -123,15 +126,14 @@ final class ReplicaShard implements Shard {
     }
 
     void startSampling(BackfillTracker tracker) {
-        getLoop().schedulePeriodic(BackfillTracker.SAMPLE_INTERVAL_MS, () -> {
-            Map<PartitionId, Long> remainingBytes = new LinkedHashMap<>();
-            for (Replica replica : replicas.values()) {
-                ReplicaState state = replica.getState();
-                if (!state.isComplete() && state.shouldBackfill()) {
-                    remainingBytes.put(state.getId(), replica.getRemainingBackfillBytes());
-                }
+        getLoop()
+                .schedulePeriodic(
+                        BackfillTracker.SAMPLE_INTERVAL_MS,
+                        () -> tracker.recordSample(index, repairs.sampleRemainingBackfillBytes()));
+        getLoop().schedulePeriodic(RangeFetcher.LOG_START_POLL_INTERVAL_MS, () -> {
+            if (logs.hasDirectoryWithHealth(DirectoryHealth.FULL)) {
+                replicas.values().forEach(Replica::pollLogStart);
             }
-            tracker.recordSample(index, remainingBytes);
         });
     }
 
@@ -155,32 +157,22 @@ final class ReplicaShard implements Shard {
         leaseBarrier.addWaiter(timeNanos, timeoutMs, callback);
     }
 
-    @SuppressWarnings("ReferenceEquality") // Images share their unchanged parts.
-    void applyImage(ClusterImage image) {
+    /** {@code delta} leads from the previous image to {@code image}. */
+    @SuppressWarnings("ReferenceEquality") // Only the first image follows the empty one.
+    void applyImage(ClusterImage image, MetadataDelta delta) {
         ClusterImage previous = context.getImage();
-        context.setImage(image);
+        context.setImage(image, delta);
         if (!context.isCurrentIncarnation()) {
             List.copyOf(replicas.keySet()).forEach(this::closeReplica);
             return;
         }
         boolean retentionEnded = logs.retainsUnassignedLogs(previous) && !logs.retainsUnassignedLogs(image);
-        boolean replicasRemoved = previous == ClusterImage.EMPTY || retentionEnded;
-        if (image.topics() != previous.topics()) {
-            for (TopicInfo topic : previous.topics().values()) {
-                if (!image.topics().containsKey(topic.id())) {
-                    replicasRemoved |= closeTopic(topic);
-                }
-            }
-            for (TopicInfo topic : image.topics().values()) {
-                if (topic != previous.topics().get(topic.id())) {
-                    replicasRemoved |= applyTopic(topic);
-                }
-            }
-        }
+        delta.removedTopics().forEach(this::removeTopic);
+        delta.changedTopics().forEach(this::applyTopicChange);
         if (retentionEnded) {
             replicas.values().forEach(replica -> logs.deleteObsoleteCopies(replica.getState()));
         }
-        if (replicasRemoved) {
+        if (previous == ClusterImage.EMPTY || retentionEnded) {
             logs.listPartitions().stream()
                     .filter(partitionId -> !isAssigned(image.findPartition(partitionId)))
                     .forEach(this::scheduleChange);
@@ -191,16 +183,19 @@ final class ReplicaShard implements Shard {
             pendingChanges.startSteps();
         }
         logs.releaseQuarantinedFiles(image);
-        if (BrokerChanges.affectReplication(previous, image)) {
-            replicas.values().forEach(Replica::onBrokersChanged);
+        Set<Integer> changedBrokerIds = BrokerChanges.findChangedBrokers(previous, image);
+        if (!changedBrokerIds.isEmpty()) {
+            replicas.values().stream()
+                    .filter(replica -> !Collections.disjoint(changedBrokerIds, replica.getInfo().replicas()))
+                    .forEach(Replica::onBrokersChanged);
         }
         senders.onImageApplied();
     }
 
-    /** Returns whether a replica was removed. */
-    private boolean applyTopic(TopicInfo topic) {
-        boolean replicasRemoved = false;
-        for (int partitionIndex = 0; partitionIndex < topic.partitions().size(); partitionIndex++) {
+    private void applyTopicChange(MetadataDelta.TopicChange change) {
+        TopicInfo topic = change.topic();
+        boolean hasConfigChanged = change.hasConfigChanged();
+        for (int partitionIndex : change.partitionIndexes()) {
             PartitionId partitionId = new PartitionId(topic.id(), partitionIndex);
             PartitionInfo info = topic.partitions().get(partitionIndex);
             if (info.isSearchingLogs()) {
@@ -210,22 +205,21 @@ final class ReplicaShard implements Shard {
                 continue;
             }
             if (isAssigned(info)) {
-                applyAssignment(topic, partitionId);
+                applyAssignment(partitionId, info, hasConfigChanged);
             } else {
-                replicasRemoved |= closeRemovedReplica(topic, partitionId);
+                removeAssignment(partitionId);
             }
         }
-        return replicasRemoved;
     }
 
-    private void applyAssignment(TopicInfo topic, PartitionId partitionId) {
+    private void applyAssignment(PartitionId partitionId, PartitionInfo info, boolean hasConfigChanged) {
         Replica existing = replicas.get(partitionId);
         if (existing != null) {
-            existing.applyTopic(topic);
+            existing.applyChange(hasConfigChanged);
             compactor.updateReplica(existing.getState());
             logs.deleteObsoleteCopies(existing.getState());
             positionReporter.reportReplica(existing);
-        } else if (isSpareSubstitute(topic.partitions().get(partitionId.index()))) {
+        } else if (isSpareSubstitute(info)) {
             scheduleSubstitute(partitionId);
         } else {
             scheduleChange(partitionId);
@@ -284,29 +278,33 @@ final class ReplicaShard implements Shard {
     }
 
     /** The replica gets the new metadata first, so that its rejections name the new leader. */
-    private boolean closeRemovedReplica(TopicInfo topic, PartitionId partitionId) {
+    private void removeAssignment(PartitionId partitionId) {
         Replica replica = replicas.get(partitionId);
         if (replica != null) {
-            replica.getState().setTopic(topic);
+            replica.getState().updateInfo();
         }
-        return closeReplica(partitionId);
+        removeReplica(partitionId);
     }
 
-    private boolean closeTopic(TopicInfo topic) {
-        boolean replicasRemoved = false;
+    private void removeTopic(TopicInfo topic) {
         for (int partitionIndex = 0; partitionIndex < topic.partitions().size(); partitionIndex++) {
-            replicasRemoved |= closeReplica(new PartitionId(topic.id(), partitionIndex));
+            removeReplica(new PartitionId(topic.id(), partitionIndex));
         }
-        return replicasRemoved;
     }
 
-    private boolean closeReplica(PartitionId partitionId) {
+    private void removeReplica(PartitionId partitionId) {
+        closeReplica(partitionId);
+        if (logs.hasLog(partitionId)) {
+            scheduleChange(partitionId);
+        }
+    }
+
+    private void closeReplica(PartitionId partitionId) {
         Replica replica = replicas.remove(partitionId);
         if (replica != null) {
             compactor.removeReplica(partitionId);
             replica.close();
         }
-        return replica != null;
     }
 
     private boolean isAssigned(@Nullable PartitionInfo info) {

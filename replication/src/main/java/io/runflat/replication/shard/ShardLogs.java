@@ -98,8 +98,8 @@ final class ShardLogs {
         }
     }
 
-    boolean hasFailedDirectory() {
-        return directories.stream().anyMatch(directory -> directory.getHealth() == DirectoryHealth.FAILED);
+    boolean hasDirectoryWithHealth(DirectoryHealth health) {
+        return directories.stream().anyMatch(directory -> directory.getHealth() == health);
     }
 
     List<Integer> listKnownBrokerIds() {
@@ -107,6 +107,15 @@ final class ShardLogs {
                 .flatMap(directory -> directory.getKnownBrokerIds().stream())
                 .distinct()
                 .toList();
+    }
+
+    boolean hasLog(PartitionId partitionId) {
+        for (DataDirectory directory : directories) {
+            if (directory.getLogStore(shardIndex).findLog(partitionId) != null) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Includes the logs that no replica uses. */

@@ -29,7 +29,7 @@ public final class ReplicaState {
     private final PartitionLog log;
     private final UnsequencedProducers unsequencedProducers = new UnsequencedProducers();
     private final StaleReaders staleReaders;
-    private TopicInfo topic;
+    private final ShardTopics.Entry topicEntry;
     private PartitionInfo info;
     private boolean wasInIsr;
     private int previousLeaderId = PartitionInfo.NO_BROKER;
@@ -51,7 +51,7 @@ public final class ReplicaState {
         this.directory = directory;
         this.store = store;
         this.log = log;
-        this.topic = topic;
+        this.topicEntry = shard.getTopics().getEntry(topic);
         this.info = topic.partitions().get(log.getPartitionId().index());
         this.staleReaders = new StaleReaders(shard, info);
         this.wasInIsr = info.isr().contains(shard.getBrokerId());
@@ -96,17 +96,17 @@ public final class ReplicaState {
     }
 
     public TopicInfo getTopic() {
-        return topic;
+        return topicEntry.getTopic();
     }
 
     public PartitionInfo getInfo() {
         return info;
     }
 
-    public void setTopic(TopicInfo topic) {
+    /** Reads the partition from the image of the shard. */
+    public void updateInfo() {
         PartitionInfo previous = info;
-        this.topic = topic;
-        this.info = topic.partitions().get(getId().index());
+        info = getTopic().partitions().get(getId().index());
         staleReaders.applyInfo(previous, info);
         if (info.leaderEpoch() != previous.leaderEpoch()) {
             previousLeaderId =
@@ -149,7 +149,7 @@ public final class ReplicaState {
     /** Returns whether an operator's rates limit this replica's catch-up and backfill. */
     public boolean isThrottled() {
         int brokerId = shard.getBrokerId();
-        return topic.config().isReplicaThrottled(getId().index(), brokerId, info.leader())
+        return getTopic().config().isReplicaThrottled(getId().index(), brokerId, info.leader())
                 || (info.addingReplicas().contains(brokerId)
                         && shard.getImage().overrides().findValue(brokerId, BrokerSetting.REASSIGNMENT_THROTTLED_RATE)
                                 != null);
@@ -296,6 +296,6 @@ public final class ReplicaState {
 
     @Override
     public String toString() {
-        return topic.name() + "-" + getId().index();
+        return getTopic().name() + "-" + getId().index();
     }
 }

@@ -1,5 +1,6 @@
 package io.runflat.replication.state;
 
+import io.runflat.metadata.MetadataDelta;
 import io.runflat.common.EventLoop;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
@@ -37,6 +38,7 @@ public final class ShardContext {
     private final ArrayDeque<ReadBarrier> changedBarriers = new ArrayDeque<>();
     private final CoalescedTask notification;
     private final ReadBarrier leaseBarrier;
+    private final ShardTopics topics = new ShardTopics();
     private ClusterImage image = ClusterImage.EMPTY;
     private long brokerEpoch = NOT_REGISTERED;
     private long followerDelayNanos;
@@ -219,7 +221,8 @@ public final class ShardContext {
     }
 
     @SuppressWarnings("ReferenceEquality") // Images share their unchanged parts.
-    public void setImage(ClusterImage image) {
+    public void setImage(ClusterImage image, MetadataDelta delta) {
+        topics.applyDelta(delta);
         if (brokerEpoch == NOT_REGISTERED
                 || image.security().acls() != this.image.security().acls()) {
             aclVersion = image.version();
@@ -234,6 +237,10 @@ public final class ShardContext {
 
     public @Nullable BrokerInfo findBroker(int id) {
         return image.brokers().get(id);
+    }
+
+    ShardTopics getTopics() {
+        return topics;
     }
 
     void scheduleNotification(ReplicaState replica) {
