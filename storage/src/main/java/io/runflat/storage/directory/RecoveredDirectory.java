@@ -350,7 +350,7 @@ final class RecoveredDirectory implements DataDirectory {
                 + services.segmentFiles().getSharedFiles().getCopyReserveBytes();
         long usableBytes = context.fileSystem().getUsableBytes(context.path());
         context.status().recordSpaceCheck(usableBytes < requiredBytes);
-        context.status().setSpareSpace(usableBytes >= requiredBytes + reserveBytes);
+        context.status().setSpareBytes(usableBytes - requiredBytes - reserveBytes);
     }
 
     @Override

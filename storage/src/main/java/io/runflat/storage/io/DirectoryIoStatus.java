@@ -1,5 +1,6 @@
 package io.runflat.storage.io;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import java.io.IOException;
@@ -20,7 +21,7 @@ public final class DirectoryIoStatus {
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final AtomicInteger remainingFullChecks = new AtomicInteger();
     private volatile boolean full;
-    private volatile boolean spareSpace;
+    private final AtomicLong spareBytes = new AtomicLong(-1);
     private volatile boolean degraded;
     private volatile boolean closed;
 
@@ -81,11 +82,16 @@ public final class DirectoryIoStatus {
 
     /** See {@link io.runflat.storage.DataDirectory#hasSpareSpace}. */
     public boolean hasSpareSpace() {
-        return spareSpace;
+        return spareBytes.get() >= 0;
     }
 
-    public void setSpareSpace(boolean value) {
-        spareSpace = value;
+    public void setSpareBytes(long sizeBytes) {
+        spareBytes.set(sizeBytes);
+    }
+
+    /** Counts a write before the next space check does, so that a fast copy cannot fill the directory meanwhile. */
+    public void consumeSpareBytes(long sizeBytes) {
+        spareBytes.addAndGet(-sizeBytes);
     }
 
     public void setDegraded(boolean value) {

@@ -94,6 +94,7 @@ final class ReplacementWriter implements RangeWriter {
             EpochHistory epochs = state.epochs.createCopy();
             runFileOperation(
                     copy.readableBytes(), writer -> writer.appendCopy(target, copy, limitOffset, epochs), written -> {
+                        services.context().status().consumeSpareBytes(copy.readableBytes());
                         memory.releaseBuffer(copy);
                         segment = Objects.requireNonNullElse(written, target);
                         if (!aborted) {
