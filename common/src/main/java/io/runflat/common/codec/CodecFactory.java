@@ -2,9 +2,11 @@ package io.runflat.common.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.WireTag;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
@@ -37,16 +39,71 @@ final class CodecFactory {
 
     private final Set<Class<?>> enclosingRecords = new HashSet<>();
 
-    private record FunctionCodec(BiConsumer<Object, ByteBuf> writer, Function<Decoder, Object> reader)
+    private record FunctionCodec(BiConsumer<Object, Encoder> writer, Function<Decoder, Object> reader)
             implements ValueCodec {
         @Override
-        public void write(Object value, ByteBuf output) {
+        public void write(Object value, Encoder output) {
             writer.accept(value, output);
         }
 
         @Override
         public Object read(Decoder decoder) {
             return reader.apply(decoder);
+        }
+    }
+
+    private record NumberCodec(long minimum, long maximum, LongFunction<Object> converter) implements ValueCodec {
+        @Override
+        public void write(Object value, Encoder output) {
+            output.writeNumber(((Number) value).longValue());
+        }
+
+        @Override
+        public Object read(Decoder decoder) {
+            return converter.apply(decoder.readNumber(minimum, maximum));
+        }
+    }
+
+    /** The most frequent type, without the virtual calls of {@link NumberCodec}. */
+    private record IntegerCodec() implements ValueCodec {
+        @Override
+        public void write(Object value, Encoder output) {
+            output.writeNumber((Integer) value);
+        }
+
+        @Override
+        public Object read(Decoder decoder) {
+            return (int) decoder.readNumber(Integer.MIN_VALUE, Integer.MAX_VALUE);
+        }
+    }
+
+    private record ListCodec(ValueCodec elementCodec) implements ValueCodec {
+        @Override
+        public void write(Object value, Encoder output) {
+            List<?> elements = (List<?>) value;
+            output.writeNumber(elements.size());
+            if (!elements.isEmpty()) {
+                for (Object element : elements) {
+                    elementCodec.write(element, output);
+                }
+            }
+        }
+
+        @Override
+        public Object read(Decoder decoder) {
+            int elementCount = decoder.readLength();
+            if (elementCount == 0) {
+                return List.of();
+            }
+            Object[] elements = new Object[elementCount];
+            int retainedCount = 0;
+            for (int index = 0; index < elementCount; index++) {
+                Object element = elementCodec.read(decoder);
+                if (!SKIPPED.equals(element)) {
+                    elements[retainedCount++] = element;
+                }
+            }
+            return List.of(retainedCount == elementCount ? elements : Arrays.copyOf(elements, retainedCount));
         }
     }
 
@@ -64,7 +121,7 @@ final class CodecFactory {
 
     private ValueCodec createGenericCodec(Type rawType, Type[] arguments) {
         if (rawType.equals(List.class)) {
-            return createListCodec(createCodec(arguments[0]));
+            return new ListCodec(createCodec(arguments[0]));
         }
         if (rawType.equals(Map.class) || rawType.equals(SortedMap.class)) {
             if (!(arguments[0] instanceof Class<?> keyType && Comparable.class.isAssignableFrom(keyType))) {
@@ -85,7 +142,8 @@ final class CodecFactory {
             Method accessor = declaration.getAccessor();
             accessor.setAccessible(true);
             boolean nullable = declaration.getAnnotatedType().isAnnotationPresent(Nullable.class);
-            components.add(new RecordCodec.Component(accessor, nullable, createCodec(declaration.getGenericType())));
+            components.add(new RecordCodec.Component(
+                    accessor, createHandle(accessor), nullable, createCodec(declaration.getGenericType())));
         }
         enclosingRecords.remove(type);
         try {
@@ -95,6 +153,14 @@ final class CodecFactory {
             return new RecordCodec(constructor, List.copyOf(components));
         } catch (NoSuchMethodException e) {
             throw new IllegalStateException("Record " + type.getName() + " has no canonical constructor", e);
+        }
+    }
+
+    private static MethodHandle createHandle(Method accessor) {
+        try {
+            return MethodHandles.lookup().unreflect(accessor).asType(MethodType.genericMethodType(1));
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException("Cannot access " + accessor, e);
         }
     }
 
@@ -112,7 +178,7 @@ final class CodecFactory {
         return new FunctionCodec(
                 (value, output) -> {
                     int tag = Objects.requireNonNull(tags.get(value.getClass()));
-                    ValueCodec.writeNumber(tag, output);
+                    output.writeNumber(tag);
                     Objects.requireNonNull(codecs.get(tag)).write(value, output);
                 },
                 decoder -> {
@@ -128,38 +194,15 @@ final class CodecFactory {
     private static <E> ValueCodec createEnumCodec(Class<E> type) {
         EnumTags<E> tags = new EnumTags<>(type);
         return new FunctionCodec(
-                (value, output) -> ValueCodec.writeNumber(tags.getTag(type.cast(value)), output),
+                (value, output) -> output.writeNumber(tags.getTag(type.cast(value))),
                 decoder -> tags.getConstant(decoder.readNumber(0, EnumTags.MAX_TAG)));
-    }
-
-    private static ValueCodec createListCodec(ValueCodec elementCodec) {
-        return new FunctionCodec(
-                (value, output) -> {
-                    List<?> elements = (List<?>) value;
-                    ValueCodec.writeNumber(elements.size(), output);
-                    for (Object element : elements) {
-                        elementCodec.write(element, output);
-                    }
-                },
-                decoder -> {
-                    Object[] elements = new Object[decoder.readLength()];
-                    int retainedCount = 0;
-                    for (int index = 0; index < elements.length; index++) {
-                        Object element = elementCodec.read(decoder);
-                        if (!SKIPPED.equals(element)) {
-                            elements[retainedCount++] = element;
-                        }
-                    }
-                    return List.of(
-                            retainedCount == elements.length ? elements : Arrays.copyOf(elements, retainedCount));
-                });
     }
 
     private static ValueCodec createMapCodec(ValueCodec keyCodec, ValueCodec valueCodec) {
         return new FunctionCodec(
                 (value, output) -> {
                     SortedMap<Object, Object> entries = new TreeMap<>((Map<?, ?>) value);
-                    ValueCodec.writeNumber(entries.size(), output);
+                    output.writeNumber(entries.size());
                     entries.forEach((entryKey, entryValue) -> {
                         keyCodec.write(entryKey, output);
                         valueCodec.write(entryValue, output);
@@ -181,10 +224,10 @@ final class CodecFactory {
         codecs.put(
                 Boolean.class,
                 new FunctionCodec((value, output) -> output.writeBoolean((Boolean) value), Decoder::readBoolean));
-        codecs.put(Byte.class, createNumberCodec(Byte.MIN_VALUE, Byte.MAX_VALUE, value -> (byte) value));
-        codecs.put(Short.class, createNumberCodec(Short.MIN_VALUE, Short.MAX_VALUE, value -> (short) value));
-        codecs.put(Integer.class, createNumberCodec(Integer.MIN_VALUE, Integer.MAX_VALUE, value -> (int) value));
-        codecs.put(Long.class, createNumberCodec(Long.MIN_VALUE, Long.MAX_VALUE, value -> value));
+        codecs.put(Byte.class, new NumberCodec(Byte.MIN_VALUE, Byte.MAX_VALUE, value -> (byte) value));
+        codecs.put(Short.class, new NumberCodec(Short.MIN_VALUE, Short.MAX_VALUE, value -> (short) value));
+        codecs.put(Integer.class, new IntegerCodec());
+        codecs.put(Long.class, new NumberCodec(Long.MIN_VALUE, Long.MAX_VALUE, value -> value));
         codecs.put(boolean.class, codecs.get(Boolean.class));
         codecs.put(byte.class, codecs.get(Byte.class));
         codecs.put(short.class, codecs.get(Short.class));
@@ -192,24 +235,13 @@ final class CodecFactory {
         codecs.put(long.class, codecs.get(Long.class));
         codecs.put(
                 byte[].class,
-                new FunctionCodec((value, output) -> writeBytes((byte[]) value, output), Decoder::readBytes));
+                new FunctionCodec((value, output) -> output.writeBytes((byte[]) value), Decoder::readBytes));
         codecs.put(
                 String.class,
                 new FunctionCodec(
-                        (value, output) -> writeBytes(((String) value).getBytes(UTF_8), output),
+                        (value, output) -> output.writeBytes(((String) value).getBytes(UTF_8)),
                         CodecFactory::readString));
         return codecs;
-    }
-
-    private static ValueCodec createNumberCodec(long minimum, long maximum, LongFunction<Object> converter) {
-        return new FunctionCodec(
-                (value, output) -> ValueCodec.writeNumber(((Number) value).longValue(), output),
-                decoder -> converter.apply(decoder.readNumber(minimum, maximum)));
-    }
-
-    private static void writeBytes(byte[] bytes, ByteBuf output) {
-        ValueCodec.writeNumber(bytes.length, output);
-        output.writeBytes(bytes);
     }
 
     private static String readString(Decoder decoder) {

@@ -1,23 +1,24 @@
 package io.runflat.common.codec;
 
-import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
+import java.util.Arrays;
 import java.util.function.Predicate;
 
 /** Reads primitive values, never past the end of the innermost record. */
 final class Decoder {
-    private final ByteBuf input;
+    private final byte[] input;
     private final Predicate<Class<?>> isSkipped;
+    private int index;
     private int endIndex;
 
-    Decoder(ByteBuf input, Predicate<Class<?>> isSkipped) {
+    Decoder(byte[] input, Predicate<Class<?>> isSkipped) {
         this.input = input;
         this.isSkipped = isSkipped;
-        this.endIndex = input.writerIndex();
+        this.endIndex = input.length;
     }
 
     int getRemainingBytes() {
-        return endIndex - input.readerIndex();
+        return endIndex - index;
     }
 
     boolean readBoolean() {
@@ -59,22 +60,22 @@ final class Decoder {
     }
 
     byte[] readBytes() {
-        byte[] bytes = new byte[readLength()];
-        input.readBytes(bytes);
-        return bytes;
+        int length = readLength();
+        index += length;
+        return Arrays.copyOfRange(input, index - length, index);
     }
 
     /** Returns the argument for the matching {@link #endRecord}. */
     int beginRecord() {
         int outerEndIndex = endIndex;
         int length = readLength();
-        endIndex = input.readerIndex() + length;
+        endIndex = index + length;
         return outerEndIndex;
     }
 
     /** Skips the components that a later version appended. */
     void endRecord(int outerEndIndex) {
-        input.readerIndex(endIndex);
+        index = endIndex;
         endIndex = outerEndIndex;
     }
 
@@ -91,6 +92,6 @@ final class Decoder {
         if (getRemainingBytes() == 0) {
             throw new MalformedDataException("Value is truncated at index " + endIndex);
         }
-        return input.readUnsignedByte();
+        return input[index++] & 0xFF;
     }
 }

@@ -1,10 +1,9 @@
 package io.runflat.common.codec;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.WireTag;
+import java.util.Arrays;
 import java.util.function.Predicate;
 
 /**
@@ -50,13 +49,15 @@ public final class MessageCodec<T> {
 
     /** Appends {@code message} to {@code output}. */
     public void encode(T message, ByteBuf output) {
-        codec.write(message, output);
+        Encoder encoder = new Encoder();
+        codec.write(message, encoder);
+        output.writeBytes(encoder.getBytes(), 0, encoder.getLength());
     }
 
     public byte[] encode(T message) {
-        ByteBuf output = Unpooled.buffer();
-        encode(message, output);
-        return ByteBufUtil.getBytes(output);
+        Encoder encoder = new Encoder();
+        codec.write(message, encoder);
+        return Arrays.copyOf(encoder.getBytes(), encoder.getLength());
     }
 
     /**
@@ -65,11 +66,13 @@ public final class MessageCodec<T> {
      * @throws MalformedDataException unless the bytes are exactly one message
      */
     public T decode(ByteBuf input) {
-        return decode(input, _ -> false);
+        byte[] bytes = new byte[input.readableBytes()];
+        input.readBytes(bytes);
+        return decode(bytes);
     }
 
     public T decode(byte[] bytes) {
-        return decode(Unpooled.wrappedBuffer(bytes));
+        return decodePartially(bytes, _ -> false);
     }
 
     /**
@@ -77,11 +80,7 @@ public final class MessageCodec<T> {
      * Such records must occur only as elements of lists.
      */
     public T decodePartially(byte[] bytes, Predicate<Class<?>> isSkipped) {
-        return decode(Unpooled.wrappedBuffer(bytes), isSkipped);
-    }
-
-    private T decode(ByteBuf input, Predicate<Class<?>> isSkipped) {
-        Decoder decoder = new Decoder(input, isSkipped);
+        Decoder decoder = new Decoder(bytes, isSkipped);
         Object message = codec.read(decoder);
         if (decoder.getRemainingBytes() > 0) {
             throw new MalformedDataException(decoder.getRemainingBytes() + " bytes follow " + type.getSimpleName());

@@ -1,8 +1,7 @@
 package io.runflat.common.codec;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.runflat.common.MalformedDataException;
+import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -11,39 +10,29 @@ import org.jspecify.annotations.Nullable;
 
 /** The format of a Java record: its length, then its components. */
 record RecordCodec(Constructor<?> constructor, List<Component> components) implements ValueCodec {
-    private static final int MAX_ONE_BYTE_LENGTH = 63;
-
-    record Component(Method accessor, boolean nullable, ValueCodec codec) {}
+    /** @param accessor of type {@code (Object) Object}, which is faster to invoke than {@code declaration} */
+    record Component(Method declaration, MethodHandle accessor, boolean nullable, ValueCodec codec) {}
 
     @Override
-    public void write(Object value, ByteBuf output) {
-        int lengthIndex = output.writerIndex();
-        output.writeByte(0);
-        for (Component component : components) {
-            writeComponent(component, value, output);
+    public void write(Object value, Encoder output) {
+        int lengthIndex = output.beginRecord();
+        for (int index = 0; index < components.size(); index++) {
+            writeComponent(components.get(index), value, output);
         }
-        int length = output.writerIndex() - lengthIndex - 1;
-        if (length <= MAX_ONE_BYTE_LENGTH) {
-            output.setByte(lengthIndex, length << 1);
-        } else {
-            byte[] body = ByteBufUtil.getBytes(output, lengthIndex + 1, length);
-            output.writerIndex(lengthIndex);
-            ValueCodec.writeNumber(length, output);
-            output.writeBytes(body);
-        }
+        output.endRecord(lengthIndex);
     }
 
-    private static void writeComponent(Component component, Object record, ByteBuf output) {
+    private static void writeComponent(Component component, Object record, Encoder output) {
         Object value;
         try {
-            value = component.accessor().invoke(record);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("Cannot invoke " + component.accessor(), e);
+            value = (Object) component.accessor().invokeExact(record);
+        } catch (Throwable e) {
+            throw new IllegalStateException("Cannot invoke " + component.declaration(), e);
         }
         if (component.nullable()) {
             output.writeBoolean(value != null);
         } else if (value == null) {
-            throw new IllegalArgumentException(component.accessor() + " returned null but is not @Nullable");
+            throw new IllegalArgumentException(component.declaration() + " returned null but is not @Nullable");
         }
         if (value != null) {
             component.codec().write(value, output);

@@ -1,8 +1,6 @@
 package io.runflat.replication.repair;
 
 import io.runflat.common.CodeProbes;
-import io.runflat.common.DirectoryHealth;
-import io.runflat.common.ScheduledTask;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.replication.state.ReplicaState;
@@ -26,8 +24,7 @@ final class LogStartPoll {
     }
 
     void startPoll() {
-        if (!running
-                && replica.getLog().getStartOffset() < replica.getLog().getCommittedOffset()) {
+        if (!running && replica.getLog().getStartOffset() < replica.getLog().getCommittedOffset()) {
             running = true;
             queue.submitStep(this::sendRequest);
         }

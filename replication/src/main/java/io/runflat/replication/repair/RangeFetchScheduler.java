@@ -1,14 +1,14 @@
 package io.runflat.replication.repair;
 
-import io.runflat.common.PartitionId;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
 import io.runflat.transport.Transport;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Bounds the running fetches of one shard, and with them their memory. Each kind of fetch has its own queue, so none

@@ -1,10 +1,10 @@
 package io.runflat.replication.repair;
 
-import io.runflat.common.DirectoryHealth;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryHealth;
 import io.runflat.replication.state.ReplicaState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -105,7 +105,10 @@ public final class RangeFetcher {
 
     /** Excludes the bytes that backfill has received for a range that is still absent. */
     long getRemainingBackfillBytes() {
-        return Math.max(0, replica.getLog().getRanges().getAbsentBytes() - getSweeps().backfill.getPendingBytes());
+        return Math.max(
+                0,
+                replica.getLog().getRanges().getAbsentBytes()
+                        - getSweeps().backfill.getPendingBytes());
     }
 
     /** A broker was fenced, restarted or changed its health. */

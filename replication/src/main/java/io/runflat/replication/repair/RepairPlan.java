@@ -5,9 +5,6 @@ import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.storage.HeldRange;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
-import java.util.Comparator;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Visits the corrupt, lost and stale ranges of a log in offset order. */

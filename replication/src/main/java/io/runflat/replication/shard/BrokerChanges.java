@@ -1,12 +1,12 @@
 package io.runflat.replication.shard;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the broker changes that leaders must act on from the frequent updates of witness sequences. */
@@ -15,7 +15,9 @@ final class BrokerChanges {
 
     static Set<Integer> findChangedBrokers(ClusterImage previous, ClusterImage current) {
         return current.brokers().values().stream()
-                .filter(broker -> hasChanged(previous.brokers().get(broker.id()), broker)).map(BrokerInfo::id).collect(Collectors.toSet());
+                .filter(broker -> hasChanged(previous.brokers().get(broker.id()), broker))
+                .map(BrokerInfo::id)
+                .collect(Collectors.toSet());
     }
 
     private static boolean hasChanged(@Nullable BrokerInfo previous, BrokerInfo current) {

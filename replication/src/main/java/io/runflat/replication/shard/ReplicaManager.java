@@ -1,6 +1,5 @@
 package io.runflat.replication.shard;
 
-import io.runflat.metadata.MetadataDelta;
 import io.runflat.common.Clock;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.EventLoop;
@@ -9,6 +8,7 @@ import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.lifecycle.MetadataListener;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.MetadataDelta;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
 import io.runflat.replication.compaction.CompactionWorker;

@@ -1,15 +1,14 @@
 package io.runflat.replication.shard;
 
-import io.runflat.replication.repair.RangeFetcher;
-import io.runflat.common.DirectoryHealth;
-import io.runflat.metadata.MetadataDelta;
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.SlicedWork;
 import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.MetadataDelta;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.AppendCallback;
@@ -30,6 +29,7 @@ import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.repair.PeerReadCache;
 import io.runflat.replication.repair.RangeFetchScheduler;
+import io.runflat.replication.repair.RangeFetcher;
 import io.runflat.replication.repair.RangeService;
 import io.runflat.replication.state.ReadBarrier;
 import io.runflat.replication.state.ReplicaState;
@@ -186,7 +186,8 @@ final class ReplicaShard implements Shard {
         Set<Integer> changedBrokerIds = BrokerChanges.findChangedBrokers(previous, image);
         if (!changedBrokerIds.isEmpty()) {
             replicas.values().stream()
-                    .filter(replica -> !Collections.disjoint(changedBrokerIds, replica.getInfo().replicas()))
+                    .filter(replica -> !Collections.disjoint(
+                            changedBrokerIds, replica.getInfo().replicas()))
                     .forEach(Replica::onBrokersChanged);
         }
         senders.onImageApplied();

@@ -1,9 +1,9 @@
 package io.runflat.replication.state;
 
-import io.runflat.metadata.MetadataDelta;
 import io.runflat.common.EventLoop;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.MetadataDelta;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Objects;

@@ -6,7 +6,9 @@ import io.runflat.metadata.TopicInfo;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The latest metadata of the topics of one shard's replicas. A change of one partition then visits no other replica. */
+/**
+ * The latest metadata of the topics of one shard's replicas. A change of one partition then visits no other replica.
+ */
 final class ShardTopics {
     /** Keeps the last metadata of a deleted topic. */
     static final class Entry {

@@ -1,12 +1,12 @@
 package io.runflat.storage.io;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
