@@ -25,7 +25,7 @@ Only the first was built. The others fail by argument.
 
 The argument was that librdkafka ignores `throttle_time_ms`, so it would stay on the former leader. It does refresh its metadata when a connection closes, and
 the close needs no idle connection: the broker stops taking requests. A close also fails all pending requests at once, and librdkafka requeues them in order.
-So its batches are now [forwarded](acknowledged-forwarding.md).
+So its batches are now [forwarded](acknowledged-forwarding.md). A [leader hint](../bugs/reordering-on-overloaded-cores.md) later replaced the close.
 
 It stands if librdkafka learns of the leader for another reason while a batch waits for the close, or is rejected because its forwarding failed. It then sends later batches first.
 Its retry is built anew, so no announced checksum matches. Never closing would avoid the first case, but adds 20 ms to every request for up to 5 minutes.

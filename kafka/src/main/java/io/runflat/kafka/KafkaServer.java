@@ -5,6 +5,7 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.runflat.common.Clock;
+import io.runflat.common.EventLoop;
 import io.runflat.common.SocketPollTracker;
 import io.runflat.kafka.admin.AclApis;
 import io.runflat.kafka.admin.AlterConfigsApis;
@@ -25,6 +26,7 @@ import io.runflat.kafka.connection.ClientConnection;
 import io.runflat.kafka.connection.ConnectionHandler;
 import io.runflat.kafka.connection.ConnectionLimits;
 import io.runflat.kafka.connection.ConnectionPacer;
+import io.runflat.kafka.connection.InputBarrier;
 import io.runflat.kafka.connection.RequestMetrics;
 import io.runflat.kafka.connection.SaslApis;
 import io.runflat.kafka.fetch.FetchApi;
@@ -66,6 +68,7 @@ public final class KafkaServer implements AutoCloseable {
     private final Shards shards;
     private final List<ConnectionPacer> pacers;
     private final ArrivalBarrier arrivalBarrier;
+    private final InputBarrier inputBarrier;
     private final AtomicLong lastConnectionId = new AtomicLong(Long.MIN_VALUE);
     private final ApiRegistry registry;
     private final RequestMetrics metrics = new RequestMetrics();
@@ -110,8 +113,11 @@ public final class KafkaServer implements AutoCloseable {
         this.arrivalBarrier = new ArrivalBarrier(shards.getShards().stream()
                 .map(shard -> new SocketPollTracker(shard.getLoop()))
                 .toList());
+        List<EventLoop> loops = shards.getShards().stream().map(Shard::getLoop).toList();
+        this.inputBarrier = new InputBarrier(loops, arrivalBarrier);
+        shards.setClientInput(inputBarrier);
         Workers workers = new Workers(
-                shards.getShards().stream().map(Shard::getLoop).toList(),
+                loops,
                 environment.workerLoopFactory(),
                 Math.clamp(environment.heapBytes() / HEAP_BYTES_PER_BULK_WORKER, 1, Integer.MAX_VALUE));
         this.limits = new ConnectionLimits(config.maxRequestBytes(), config.idleTimeoutMs(), memory, workers);
@@ -165,7 +171,7 @@ public final class KafkaServer implements AutoCloseable {
         long connectionId = lastConnectionId.updateAndGet(lastId -> Math.max(lastId + 1, nowNanos));
         ClientConnection connection = new ClientConnection(
                 channel, listenerName, connectionId, shard, arrivalBarrier, limits, session, metrics);
-        channel.pipeline().addLast(new ConnectionHandler(connection, registry, pacers.get(shardIndex)));
+        channel.pipeline().addLast(new ConnectionHandler(connection, registry, pacers.get(shardIndex), inputBarrier));
         channels.add(channel);
         if (draining) {
             var _ = channel.close();

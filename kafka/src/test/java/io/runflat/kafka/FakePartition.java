@@ -44,6 +44,7 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     /** Whether each batch counts as one that a former leader has forwarded. */
     boolean forwardsBatches;
 
+    ClientActivity lastClient;
     String followerReadRack;
 
     boolean renewsLease = true;
@@ -147,7 +148,8 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
             heldAppends.add(() -> append(copy, 0, length, timeoutMs, callback));
             return;
         }
-        PartitionError error = isLeader() ? appendError : checkLeader(ANY_EPOCH);
+        lastClient = callback.getOrigin().client();
+        PartitionError error = isLeader() || forwardsBatches ? appendError : checkLeader(ANY_EPOCH);
         if (isLeader() && callback.violatesTopicRules()) {
             callback.onAppendComplete(PartitionError.TOPIC_RULE_VIOLATED, -1);
             return;

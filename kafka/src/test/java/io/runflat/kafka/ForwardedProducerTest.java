@@ -8,9 +8,12 @@ import io.runflat.kafka.connection.MetadataRefreshTrigger;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The connection of a producer whose batches are forwarded is closed, so that it refreshes its metadata. */
+/** A producer whose batches are forwarded learns of their leader. */
 class ForwardedProducerTest extends ProduceFixture {
     @Test
     void closesTheConnectionWithinTheThrottleTime() {
@@ -52,17 +55,48 @@ class ForwardedProducerTest extends ProduceFixture {
         assertThat(client.isClosedWithin(150)).isTrue();
     }
 
-    @Test
-    void closesALibrdkafkaConnectionOnlyOnceItsReconnectionBackoffIsReset() {
+    @ParameterizedTest
+    @CsvSource({"7,-1", "10,2"})
+    void givesLibrdkafkaALeaderHintInsteadOfAClose(int version, int expectedLeaderId) {
         client.callApi(
                 new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2"),
                 3,
                 ApiVersionsResponseData.class);
+        broker.setLeader(topic, 0, 2, TestBroker.LEADER_EPOCH + 1);
         partition.forwardsBatches = true;
-        produceValue(1);
+        var response = client.callApi(createProduce(topic, createBatch(1)), version, ProduceResponseData.class);
+        var result = response.responses().iterator().next().partitionResponses().getFirst();
 
-        assertThat(client.isClosedWithin(10_500)).isFalse();
-        assertThat(client.isClosedWithin(1_000)).isTrue();
+        assertThat(getError(result)).isEqualTo(Errors.NONE);
+        assertThat(result.currentLeader().leaderId()).isEqualTo(expectedLeaderId);
+        assertThat(response.nodeEndpoints().find(2) != null).isEqualTo(expectedLeaderId == 2);
+        assertThat(response.throttleTimeMs()).isZero();
+        assertThat(client.isClosedWithin(30_000)).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"kafka-python-producer-1,0", "billing,1"})
+    void makesKafkaPythonCloseItsConnection(String clientId, int firstCorrelationId) {
+        client.clientId = clientId;
+        client.nextCorrelationId = firstCorrelationId;
+        partition.forwardsBatches = true;
+        for (int value = 1; value <= 3; value++) {
+            assertThat(produceValue(value).throttleTimeMs()).isEqualTo(MetadataRefreshTrigger.THROTTLE_TIME_MS);
+            broker.scheduler.runForMs(90);
+            assertThat(client.getUnparsedByteCount()).isZero();
+            assertThat(client.isClosedWithin(5_000)).isFalse();
+            assertThat(client.getUnparsedByteCount()).isOne();
+        }
+    }
+
+    @Test
+    void closesAConnectionThatIgnoresTwentyUnexpectedBytes() {
+        client.nextCorrelationId = 1;
+        partition.forwardsBatches = true;
+        for (int value = 0; value <= 20; value++) {
+            produceValue(value + 1);
+            assertThat(client.isClosedWithin(500)).isEqualTo(value == 20);
+        }
     }
 
     private ProduceResponseData produceValue(int value) {

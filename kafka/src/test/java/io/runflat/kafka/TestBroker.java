@@ -31,6 +31,7 @@ import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.SecurityImage;
 import io.runflat.replication.AppendCallback;
+import io.runflat.replication.ClientInput;
 import io.runflat.replication.Confirmation;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
@@ -72,6 +73,7 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
     Function<ControllerRequest<?>, Object> adminResponder = _ -> null;
 
     boolean controllerAvailable = true;
+    ClientInput clientInput;
     boolean leaseHeld = true;
     boolean isolated;
 
@@ -200,6 +202,11 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
     @Override
     public List<? extends Shard> getShards() {
         return shards;
+    }
+
+    @Override
+    public void setClientInput(ClientInput input) {
+        clientInput = input;
     }
 
     @Override

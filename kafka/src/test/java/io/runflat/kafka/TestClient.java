@@ -24,7 +24,7 @@ final class TestClient {
     private final SimulationScheduler scheduler;
     private final ArrayDeque<RequestHeaderData> expectedResponses = new ArrayDeque<>();
     private final ByteBuf received = Unpooled.buffer();
-    private int nextCorrelationId;
+    int nextCorrelationId;
     String clientId = "";
 
     TestClient(EmbeddedChannel channel, SimulationScheduler scheduler) {
@@ -102,6 +102,11 @@ final class TestClient {
 
     boolean isClosedWithin(long durationMs) {
         return scheduler.tryRunUntil(() -> !channel.isOpen(), durationMs);
+    }
+
+    int getUnparsedByteCount() {
+        hasResponse();
+        return received.readableBytes();
     }
 
     boolean hasResponse() {

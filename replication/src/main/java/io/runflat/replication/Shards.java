@@ -37,6 +37,9 @@ public interface Shards {
         return false;
     }
 
+    /** Called once by the server of the client connections. */
+    default void setClientInput(ClientInput input) {}
+
     default Shard getShard(PartitionId partitionId) {
         List<? extends Shard> shards = getShards();
         return shards.get(partitionId.getShardIndex(shards.size()));

@@ -9,6 +9,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.replication.protocol.ForwardingMessages;
 import io.runflat.replication.protocol.ForwardingMessages.Announcement;
 import io.runflat.replication.protocol.ForwardingMessages.Append;
+import io.runflat.replication.protocol.ForwardingMessages.Flush;
 import io.runflat.replication.protocol.ForwardingMessages.Message;
 import io.runflat.replication.protocol.ForwardingMessages.Probe;
 import io.runflat.replication.protocol.ForwardingMessages.Result;
@@ -55,7 +56,8 @@ class ForwardingFuzzTest extends FuzzTest {
                                 true,
                                 false),
                         new Announcement(3, TestCluster.PARTITION_ID, List.of(1, 2, 3)),
-                        new Result(4, Status.APPENDED))
+                        new Result(4, Status.APPENDED),
+                        new Flush(5, TestCluster.PARTITION_ID, cluster.leaderEpoch))
                 .map(message -> {
                     ByteBuf bytes = message.writeTo(Unpooled.buffer());
                     if (message instanceof Append) {

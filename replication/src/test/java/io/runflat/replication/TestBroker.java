@@ -253,6 +253,10 @@ final class TestBroker {
         return manager.hasLongTransfer();
     }
 
+    void setClientInput(ClientInput input) {
+        manager.setClientInput(input);
+    }
+
     void stopReads() {
         manager.stopReads();
     }

@@ -10,6 +10,7 @@ import io.runflat.control.protocol.ArrivalInterval;
 import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.kafka.memory.ClientMemory.Pool;
 import io.runflat.kafka.memory.HeldBatchMemory;
+import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.schedule.Workers;
 import io.runflat.kafka.security.ClientSession;
 import io.runflat.replication.ClientActivity;
@@ -44,7 +45,7 @@ public final class ClientConnection {
 
     private Runnable closeListener = () -> {};
     private volatile boolean hasProducedWithoutAcks;
-    private volatile boolean hasReversingProducer;
+    private ClientSoftware producerSoftware = ClientSoftware.OTHER;
     private boolean draining;
     private boolean closed;
 
@@ -165,15 +166,13 @@ public final class ClientConnection {
         hasProducedWithoutAcks = true;
     }
 
-    /** See {@link io.runflat.kafka.protocol.ClientSoftware#reversesRetries}. Thread-safe. */
-    public void recordReversingProducer() {
-        if (!hasReversingProducer) {
-            hasReversingProducer = true;
-        }
+    public void setProducerSoftware(ClientSoftware software) {
+        producerSoftware = software;
     }
 
-    boolean hasReversingProducer() {
-        return hasReversingProducer;
+    /** The software of the last Produce request, which its client ID may have identified. */
+    ClientSoftware getProducerSoftware() {
+        return producerSoftware;
     }
 
     /** Dispatches no further request. */
@@ -232,6 +231,10 @@ public final class ClientConnection {
                 inputAgeNanos > 0 && backlog.isSendTimeOfLastByte(latestNanos)
                         ? new ArrivalInterval(latestNanos - SocketStatistics.MAX_AGE_ERROR_NANOS, latestNanos)
                         : arrival);
+    }
+
+    boolean wasSocketEmptyAfter(long timeNanos) {
+        return backlog.wasEmptyAfter(timeNanos, polls.getPolledTimeNanos());
     }
 
     InputArrivals getArrivals() {

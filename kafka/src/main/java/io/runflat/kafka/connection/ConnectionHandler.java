@@ -17,9 +17,12 @@ import io.runflat.kafka.memory.ReadAdmission;
 import io.runflat.kafka.memory.ReadBufferAllocator;
 import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.security.ClientSession;
+import io.runflat.replication.ClientActivity;
 import io.runflat.transport.tls.TlsErrors;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * turns of bounded length, without waiting for earlier responses except as {@link RequestClass} says. During
  * authentication it dispatches one request at a time. It stops reading while a limit is reached or a quota mutes it.
  */
-public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
+public final class ConnectionHandler extends ChannelInboundHandlerAdapter implements InputBarrier.Input {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
 
     private static final long MEMORY_RETRY_MS = 5;
@@ -50,6 +53,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     private final ConnectionLimits limits;
     private final ClientSession session;
     private final ConnectionPacer pacer;
+    private final Set<InputBarrier.Input> shardInputs;
     private final RequestFrameDecoder.SizeRange requestSizes;
     private final RequestFrameDecoder frames;
     private final ResponseQueue responses;
@@ -68,7 +72,9 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     private boolean memoryRetryScheduled;
     private boolean turnScheduled;
 
-    public ConnectionHandler(ClientConnection connection, ApiRegistry registry, ConnectionPacer pacer) {
+    public ConnectionHandler(
+            ClientConnection connection, ApiRegistry registry, ConnectionPacer pacer, InputBarrier inputBarrier) {
+        this.shardInputs = inputBarrier.getInputs(connection.getShard().getIndex());
         this.connection = connection;
         this.channel = connection.getChannel();
         this.loop = connection.getShard().getLoop();
@@ -94,6 +100,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
         channel.config()
                 .setRecvByteBufAllocator(
                         new ReadBufferAllocator(limits.getBudget(Pool.REQUESTS), connection::recordSocketRead));
+        shardInputs.add(this);
         pacer.scheduleStart(startTask);
     }
 
@@ -146,6 +153,23 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
         }
     }
 
+    @Override
+    public boolean hasUndispatchedRequest(long timeNanos, Set<ClientActivity> producers) {
+        if (connection.isClosed() || connection.getArrivals().hasFrameFromAfter(timeNanos)) {
+            return false;
+        }
+        return turnScheduled
+                || (producers.contains(connection.getActivity())
+                        && (frames.getQueuedBytes() > 0
+                                || !dispatcher.isIdle()
+                                || !connection.wasSocketEmptyAfter(timeNanos)));
+    }
+
+    @Override
+    public List<QueuedResponse> listAppendingRequests() {
+        return responses.listAppendingRequests();
+    }
+
     /** See {@link MetadataRefreshTrigger}. Thread-safe. */
     public void triggerMetadataRefresh(int randomValue) {
         loop.execute(() -> metadataRefreshTrigger.scheduleTrigger(randomValue));
@@ -155,7 +179,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     public CompletableFuture<Void> closeForShutdown() {
         CompletableFuture<Void> completion = new CompletableFuture<>();
         loop.execute(() -> {
-            boolean mayReverseRetries = connection.hasReversingProducer()
+            boolean mayReverseRetries = connection.getProducerSoftware().reversesRetries()
                     || (!metadataRefreshTrigger.hasFetched()
                             && ClientSoftware.getSoftware(channel).reversesRetries());
             if (mayReverseRetries || connection.getActivity().hasForwardedBatch()) {
@@ -363,6 +387,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     }
 
     private void releaseResources() {
+        shardInputs.remove(this);
         pacer.cancelStart(startTask);
         // A timer would retain the closed connection.
         Stream.of(timeoutCheck, authenticationCheck, unmuteTask)

@@ -90,6 +90,11 @@ public final class InFlightRequest implements RequestContext {
         connection.releaseFrame(frame);
     }
 
+    /** Records that all batches of a Produce request have reached their partitions. Thread-safe. */
+    public void markAppended() {
+        queuedResponse.markAppended();
+    }
+
     /** Runs {@code listener} on the connection's loop when the response leaves the queue. Call it before completing. */
     public void setWriteListener(Runnable listener) {
         queuedResponse.setWriteListener(listener);

@@ -1,5 +1,6 @@
 package io.runflat.kafka.connection;
 
+import io.runflat.common.SocketPollTracker;
 import io.runflat.control.protocol.ArrivalInterval;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -66,6 +67,12 @@ final class InputArrivals {
     /** Returns the arrival of the last complete frame. */
     ArrivalInterval getArrival() {
         return Objects.requireNonNull(lastFrameArrival, "No frame is complete");
+    }
+
+    /** Returns whether the last complete frame was certainly sent after {@code timeNanos}. */
+    boolean hasFrameFromAfter(long timeNanos) {
+        return lastFrameArrival != null
+                && lastFrameArrival.earliestNanos() - timeNanos > SocketPollTracker.RESOLUTION_NANOS;
     }
 
     /** Discards the ranges that end before {@code position}, and returns the next one. */

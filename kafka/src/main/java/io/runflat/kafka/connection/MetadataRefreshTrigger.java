@@ -2,15 +2,21 @@ package io.runflat.kafka.connection;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
+import io.runflat.common.ScheduledTask;
 import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.replication.ClientActivity;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a client refresh its metadata, by closing its connection between two requests. An unresponsive broker closes no
- * socket, so its clients otherwise learn of its successors only after their request timeout. A client whose batches are
- * forwarded gets no error, and would learn of their leader only at its periodic refresh. Owned by the connection's
- * loop.
+ * Makes a client refresh its metadata, by having its connection closed between two requests. An unresponsive broker
+ * closes no socket, so its clients otherwise learn of its successors only after their request timeout. A client whose
+ * batches are forwarded gets no error, and would learn of their leader only at its periodic refresh. Owned by the
+ * connection's loop.
+ *
+ * <p>Forwarding closes no connection of librdkafka or kafka-python. The first would retry the requests that cross the
+ * close behind later ones, and gets a leader hint instead. The second would discard the responses that it reads
+ * together with the close, so it is made to close the connection itself.
  */
 public final class MetadataRefreshTrigger {
     /** After the first response with {@link #THROTTLE_TIME_MS}, the requests in transit arrive within this time. */
@@ -19,11 +25,8 @@ public final class MetadataRefreshTrigger {
     /** Keeps the client of a forwarded batch from sending until it has seen the close. */
     public static final int THROTTLE_TIME_MS = 2 * TRANSIT_TIME_MS;
 
-    /**
-     * librdkafka doubles its reconnection backoff, up to 10 s, unless the connection has lasted for that long. Its
-     * batches are forwarded until then.
-     */
-    private static final long MIN_LIBRDKAFKA_CONNECTION_AGE_MS = 11_000;
+    /** A client that has ignored this many unexpected bytes is not kafka-python, or is always late. */
+    private static final int MAX_UNEXPECTED_BYTE_COUNT = 20;
 
     /**
      * A client that lost its connections to all healthy brokers at once would send the refresh to the unresponsive one.
@@ -37,7 +40,9 @@ public final class MetadataRefreshTrigger {
     private final ResponseQueue responses;
     private final EventLoop loop;
     private final LingeringClose lingeringClose;
-    private boolean hasThrottled;
+    private @Nullable ScheduledTask unexpectedByteTask;
+    private int unexpectedByteCount;
+    private boolean closeScheduled;
     private boolean hasFetched;
     private boolean hasProduced;
     private boolean closing;
@@ -85,9 +90,30 @@ public final class MetadataRefreshTrigger {
         if (hasForwardedBatch || lingeringClose.isStarted()) {
             lingeringClose.recordResponse();
         }
-        if (hasForwardedBatch && !hasThrottled) {
-            hasThrottled = true;
-            loop.scheduleMs(Math.max(TRANSIT_TIME_MS, getRemainingMinAgeMs()), this::closeAfterBacklog);
+        ClientSoftware software = connection.getProducerSoftware();
+        if (!hasForwardedBatch || closeScheduled || software == ClientSoftware.LIBRDKAFKA) {
+            return;
+        }
+        if (software.closesAtUnexpectedInput() && unexpectedByteCount < MAX_UNEXPECTED_BYTE_COUNT) {
+            if (unexpectedByteTask != null) {
+                unexpectedByteTask.cancel();
+            }
+            unexpectedByteTask = loop.scheduleMs(TRANSIT_TIME_MS, this::writeUnexpectedByte);
+        } else {
+            closeScheduled = true;
+            loop.scheduleMs(TRANSIT_TIME_MS, this::closeAfterBacklog);
+        }
+    }
+
+    /** A client that still has a request in flight takes the byte as the start of its next response. */
+    private void writeUnexpectedByte() {
+        if (responses.isEmpty()
+                && responses.getUnsentBytes() == 0
+                && !lingeringClose.isStarted()
+                && connection.getChannel().isOpen()) {
+            CodeProbes.recordHit("kafka.unexpected_byte_written");
+            unexpectedByteCount++;
+            responses.writeFirstByte();
         }
     }
 
@@ -109,7 +135,7 @@ public final class MetadataRefreshTrigger {
         return switch (ClientSoftware.getSoftware(connection.getChannel())) {
             case JAVA -> hasFetched;
             case LIBRDKAFKA -> (hasFetched || hasProduced) && !connection.hasProducedWithoutAcks();
-            case KAFKA_PYTHON, KAFKAJS, FRANZ_GO, OTHER -> false;
+            case KAFKA_PYTHON, LIKE_KAFKA_PYTHON, KAFKAJS, FRANZ_GO, OTHER -> false;
         };
     }
 
@@ -129,13 +155,6 @@ public final class MetadataRefreshTrigger {
     private long getBacklogAgeMs() {
         long nowMs = loop.getClock().getMonotonicMs();
         return connection.getActivity().getBacklogAgeMs(nowMs, nowMs);
-    }
-
-    private long getRemainingMinAgeMs() {
-        long ageMs = loop.getClock().getMonotonicMs() - connection.getActivity().getOpenTimeMs();
-        return ClientSoftware.getSoftware(connection.getChannel()) == ClientSoftware.LIBRDKAFKA
-                ? MIN_LIBRDKAFKA_CONNECTION_AGE_MS - ageMs
-                : 0;
     }
 
     private void closeWhenIdle(boolean wasIdle) {

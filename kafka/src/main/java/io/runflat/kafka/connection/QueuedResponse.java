@@ -26,6 +26,7 @@ final class QueuedResponse {
     /** Published by the write of {@link #outcome}. */
     private long completionTimeNanos;
 
+    private volatile boolean isAppended;
     private @Nullable Runnable writeListener;
     private @Nullable Runnable successorListener;
 
@@ -49,6 +50,16 @@ final class QueuedResponse {
     void setOutcome(Outcome outcome) {
         completionTimeNanos = loop.getClock().getMonotonicNanos();
         this.outcome = outcome;
+    }
+
+    /** Returns whether this is a Produce request with a batch that has not reached its partition. */
+    boolean isAppending() {
+        return requestClass == RequestClass.PRODUCE && !isAppended && outcome == null;
+    }
+
+    /** Thread-safe. */
+    void markAppended() {
+        isAppended = true;
     }
 
     void setWriteListener(Runnable listener) {

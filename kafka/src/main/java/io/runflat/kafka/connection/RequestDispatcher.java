@@ -12,6 +12,7 @@ import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.kafka.memory.ClientMemoryBudget;
 import io.runflat.kafka.memory.MemoryWait;
 import io.runflat.kafka.memory.RequestHeap;
+import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.security.ClientSession;
 import java.util.Objects;
 import java.util.function.LongSupplier;
@@ -47,6 +48,7 @@ final class RequestDispatcher {
     private @Nullable ByteBuf pendingFrame;
 
     private boolean pendingFrameIsLarge;
+    private boolean hasStartedRequest;
 
     /** The class of the last frame. */
     private RequestClass lastRequestClass = RequestClass.SASL;
@@ -245,6 +247,13 @@ final class RequestDispatcher {
             pendingFrame = frame;
             resumeListener.run();
             return;
+        }
+        if (!hasStartedRequest) {
+            hasStartedRequest = true;
+            ClientSoftware.recordFirstRequest(
+                    connection.getChannel(),
+                    decoded.api().key(),
+                    decoded.header().correlationId());
         }
         ClientSession session = connection.getSession();
         session.getMuteExemption()

@@ -109,6 +109,17 @@ final class ResponseQueue {
                 .anyMatch(response -> response.getApiKey() == ApiKeys.OFFSET_COMMIT && response.getOutcome() == null);
     }
 
+    List<QueuedResponse> listAppendingRequests() {
+        return responses.isEmpty()
+                ? List.of()
+                : responses.stream().filter(QueuedResponse::isAppending).toList();
+    }
+
+    /** Writes the first byte of the next response ahead of its request. All earlier responses must be sent. */
+    void writeFirstByte() {
+        probe.writeFirstByte();
+    }
+
     boolean isEmpty() {
         return responses.isEmpty();
     }

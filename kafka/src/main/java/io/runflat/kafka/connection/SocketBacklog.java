@@ -119,6 +119,11 @@ final class SocketBacklog {
         return !lastBufferFull && (!isDelayed || receiveTimeNanos - firstReadNanos <= 0);
     }
 
+    /** Returns whether a poll at or after {@code timeNanos} has found no input. */
+    boolean wasEmptyAfter(long timeNanos, long polledNanos) {
+        return reading && polledNanos - timeNanos >= 0 && polledNanos - readableSinceNanos > 0;
+    }
+
     /** Ends the backlog if the socket was empty at or after {@code polledNanos}, and the window blocked no input. */
     private void advanceStart(long polledNanos) {
         // A poll without a read shows an empty socket. The rest of a full buffer may follow in a later task.

@@ -139,7 +139,8 @@ final class GroupAdminApis implements ApiFamily {
             // Keeps duplicates, and refreshes its broker list before each listing.
             case KAFKAJS -> ListingRequest.Scope.LED_PARTITIONS;
             // A cached broker list can lack the current coordinator.
-            case LIBRDKAFKA, KAFKA_PYTHON, FRANZ_GO, OTHER -> ListingRequest.Scope.PREVIOUS_PARTITIONS;
+            case LIBRDKAFKA, KAFKA_PYTHON, LIKE_KAFKA_PYTHON, FRANZ_GO, OTHER ->
+                ListingRequest.Scope.PREVIOUS_PARTITIONS;
         };
     }
 

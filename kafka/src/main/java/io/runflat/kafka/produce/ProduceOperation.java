@@ -62,6 +62,7 @@ final class ProduceOperation {
     private final long arrivalTimeMs;
     private final RequestTiming timing;
     private final ProduceResponseData response = new ProduceResponseData();
+    private final AtomicInteger frameUserCount = new AtomicInteger(1);
     private final AtomicInteger unappendedPartCount = new AtomicInteger(1);
     private final AtomicInteger incompletePartCount = new AtomicInteger(1);
     private volatile @Nullable Errors lastError;
@@ -82,9 +83,7 @@ final class ProduceOperation {
         this.software = acks == 0
                 ? ClientSoftware.OTHER
                 : ClientSoftware.getSoftware(request.getConnection().getChannel(), request.getClientId());
-        if (software.reversesRetries()) {
-            request.getConnection().recordReversingProducer();
-        }
+        request.getConnection().setProducerSoftware(software);
         this.lastCommittedArrivalMs = lastCommittedArrivalMs;
         // Kafka applies the request's timeout only to acks=all, so clients may send any value with the other settings.
         this.timeoutMs = acks == -1 ? Math.clamp(data.timeoutMs(), MIN_TIMEOUT_MS, MAX_TIMEOUT_MS) : MAX_TIMEOUT_MS;
@@ -212,7 +211,17 @@ final class ProduceOperation {
                 .setErrorMessage(error.message())
                 .setBaseOffset(-1)
                 .setLogAppendTimeMs(-1);
-        LeaderHint hint = LeaderHint.findHint(shards, partitionId, code.code(), request.getListenerName());
+        setHint(partitionResponse, LeaderHint.findHint(shards, partitionId, code.code(), request.getListenerName()));
+    }
+
+    /** Called for a batch that another broker has committed. Only librdkafka follows the hint of a success. */
+    void addLeaderHint(PartitionProduceResponse partitionResponse, PartitionId partitionId) {
+        if (software == ClientSoftware.LIBRDKAFKA) {
+            setHint(partitionResponse, LeaderHint.findHint(shards, partitionId, request.getListenerName()));
+        }
+    }
+
+    private void setHint(PartitionProduceResponse partitionResponse, @Nullable LeaderHint hint) {
         if (hint != null && getVersion() >= MIN_HINT_VERSION) {
             partitionResponse.currentLeader().setLeaderId(hint.leader().id()).setLeaderEpoch(hint.leaderEpoch());
             addEndpoint(hint.leader());
@@ -220,14 +229,22 @@ final class ProduceOperation {
     }
 
     void addPart() {
+        frameUserCount.incrementAndGet();
         unappendedPartCount.incrementAndGet();
         incompletePartCount.incrementAndGet();
     }
 
     /** The part no longer uses the frame. */
+    void releaseFrame() {
+        if (frameUserCount.decrementAndGet() == 0) {
+            request.releaseFrame();
+        }
+    }
+
+    /** The part has passed its batches to their partitions. */
     void onPartAppended() {
         if (unappendedPartCount.decrementAndGet() == 0) {
-            request.releaseFrame();
+            request.markAppended();
         }
     }
 
@@ -237,7 +254,7 @@ final class ProduceOperation {
         }
         Errors error = lastError;
         ClientActivity activity = request.getConnection().getActivity();
-        if (activity.hasForwardedBatch()) {
+        if (activity.hasForwardedBatch() && software != ClientSoftware.LIBRDKAFKA) {
             response.setThrottleTimeMs(Math.max(response.throttleTimeMs(), MetadataRefreshTrigger.THROTTLE_TIME_MS));
         }
         if (error != null && !activity.isOutputClosed()) {
@@ -257,7 +274,7 @@ final class ProduceOperation {
             return ForwardingPolicy.NEVER;
         }
         return switch (software) {
-            case JAVA, KAFKA_PYTHON, LIBRDKAFKA -> ForwardingPolicy.ALWAYS;
+            case JAVA, KAFKA_PYTHON, LIKE_KAFKA_PYTHON, LIBRDKAFKA -> ForwardingPolicy.ALWAYS;
             case KAFKAJS, FRANZ_GO, OTHER -> ForwardingPolicy.AFTER_HANDOVER;
         };
     }

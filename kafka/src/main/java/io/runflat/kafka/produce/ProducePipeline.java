@@ -103,6 +103,7 @@ final class ProducePipeline {
                 }
             }
         }
+        operation.releaseFrame();
         operation.onPartAppended();
         operation.onPartComplete();
     }

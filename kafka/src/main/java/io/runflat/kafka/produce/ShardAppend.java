@@ -91,7 +91,7 @@ final class ShardAppend {
                 ByteBuf copy = operation.getHeldBatches().copyBatch(source.frame(), source.index(), source.length());
                 batch.range = new BatchRange(copy, 0, source.length());
             }
-            operation.onPartAppended();
+            operation.releaseFrame();
         }
     }
 
@@ -155,8 +155,9 @@ final class ShardAppend {
         if (detached) {
             batches.forEach(batch -> operation.getHeldBatches().releaseCopy(batch.range.frame()));
         } else {
-            operation.onPartAppended();
+            operation.releaseFrame();
         }
+        operation.onPartAppended();
         return true;
     }
 
@@ -271,6 +272,9 @@ final class ShardAppend {
                 if (baseOffset == UNKNOWN_OFFSET) {
                     // The client reports this code as a success.
                     response.setErrorCode(Errors.DUPLICATE_SEQUENCE_NUMBER.code());
+                }
+                if (partition == null || partition.checkLeader(Partition.ANY_EPOCH) != PartitionError.NONE) {
+                    operation.addLeaderHint(response, partitionId);
                 }
                 if (committedCount++ == 0) {
                     operation.recordCommittedBatches();

@@ -3,11 +3,17 @@ package io.runflat.kafka.protocol;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.util.Objects;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /** The client library of a connection, by the software name in its ApiVersions request. */
 public enum ClientSoftware {
     JAVA,
     KAFKA_PYTHON,
+    /**
+     * Has not sent ApiVersions, and has started with correlation ID 1. kafka-python does so on all connections but its
+     * first, whereas KafkaJS, Sarama and franz-go start with 0. A false match affects only forwarding and retry order.
+     */
+    LIKE_KAFKA_PYTHON,
     /** Including Confluent's bindings, which send their own names. */
     LIBRDKAFKA,
     /**
@@ -25,13 +31,19 @@ public enum ClientSoftware {
         }
     }
 
+    public static void recordFirstRequest(Channel channel, ApiKeys apiKey, int correlationId) {
+        if (apiKey != ApiKeys.API_VERSIONS && correlationId == 1) {
+            channel.attr(KEY).set(LIKE_KAFKA_PYTHON);
+        }
+    }
+
     public static void recordKafkaJs(Channel channel) {
         channel.attr(KEY).compareAndSet(null, KAFKAJS);
     }
 
     public static boolean hasName(Channel channel) {
         ClientSoftware software = channel.attr(KEY).get();
-        return software != null && software != KAFKAJS;
+        return software != null && software != KAFKAJS && software != LIKE_KAFKA_PYTHON;
     }
 
     /** Thread-safe. */
@@ -45,7 +57,7 @@ public enum ClientSoftware {
      */
     public static ClientSoftware getSoftware(Channel channel, String clientId) {
         ClientSoftware software = getSoftware(channel);
-        if (software != OTHER && software != KAFKAJS) {
+        if (software != OTHER && software != KAFKAJS && software != LIKE_KAFKA_PYTHON) {
             return software;
         }
         if (clientId.startsWith("kafka-python")) {
@@ -59,7 +71,12 @@ public enum ClientSoftware {
      * {@link io.runflat.replication.AppendOrigin#reversesRetries}.
      */
     public boolean reversesRetries() {
-        return this == JAVA || this == KAFKA_PYTHON;
+        return this == JAVA || closesAtUnexpectedInput();
+    }
+
+    /** These close a connection that becomes readable without a request in flight, and refresh their metadata. */
+    public boolean closesAtUnexpectedInput() {
+        return this == KAFKA_PYTHON || this == LIKE_KAFKA_PYTHON;
     }
 
     /** See {@link io.runflat.replication.AppendCallback#hasUniqueSequences}. kafka-python reuses a failed batch's. */
@@ -69,7 +86,7 @@ public enum ClientSoftware {
 
     /** KafkaJS and Sarama give a retry the current time. */
     public boolean keepsTimestampsInRetries() {
-        return this != OTHER && this != KAFKAJS;
+        return this != OTHER && this != KAFKAJS && this != LIKE_KAFKA_PYTHON;
     }
 
     /** Returns whether the default is to retry until the delivery timeout, while other partitions continue. */

@@ -9,16 +9,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets a client move to the current leader without a Metadata request or a retry backoff. */
 public record LeaderHint(BrokerAddress leader, int leaderEpoch) {
-    /**
-     * Returns null unless {@code errorCode} carries hints and the partition has a leader that the client can reach. An
-     * isolated broker gives none: librdkafka would accept the outdated leader and skip its Metadata request.
-     */
+    /** Returns null unless {@code errorCode} carries hints. */
     public static @Nullable LeaderHint findHint(
             Shards shards, @Nullable PartitionId partitionId, short errorCode, String listenerName) {
-        if (partitionId == null
-                || shards.isIsolated()
-                || (errorCode != Errors.NOT_LEADER_OR_FOLLOWER.code()
-                        && errorCode != Errors.FENCED_LEADER_EPOCH.code())) {
+        boolean carriesHint =
+                errorCode == Errors.NOT_LEADER_OR_FOLLOWER.code() || errorCode == Errors.FENCED_LEADER_EPOCH.code();
+        return partitionId != null && carriesHint ? findHint(shards, partitionId, listenerName) : null;
+    }
+
+    /**
+     * Returns null unless the partition has a leader that the client can reach. An isolated broker gives no hint:
+     * librdkafka would accept the outdated leader and skip its Metadata request.
+     */
+    public static @Nullable LeaderHint findHint(Shards shards, PartitionId partitionId, String listenerName) {
+        if (shards.isIsolated()) {
             return null;
         }
         ClusterImage image = shards.getImage();

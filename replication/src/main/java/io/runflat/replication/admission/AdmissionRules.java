@@ -54,7 +54,8 @@ public final class AdmissionRules {
 
     private final ReplicaState replica;
     private final PartitionLog log;
-    private final ForwardingRaces races;
+    private final DirectBatches directBatches;
+    private final HandoverBarrier barrier;
     private final BatchForwarder forwarder;
     private final BooleanSupplier isLeadershipExpected;
     private final RetryRules retryRules;
@@ -63,13 +64,15 @@ public final class AdmissionRules {
     /** {@code resumeLater} has the held batches decided again in a later task. */
     AdmissionRules(
             ReplicaState replica,
-            ForwardingRaces races,
+            DirectBatches directBatches,
+            HandoverBarrier barrier,
             BatchForwarder forwarder,
             BooleanSupplier isLeadershipExpected,
             Runnable resumeLater) {
         this.replica = replica;
         this.log = replica.getLog();
-        this.races = races;
+        this.directBatches = directBatches;
+        this.barrier = barrier;
         this.forwarder = forwarder;
         this.isLeadershipExpected = isLeadershipExpected;
         this.retryRules = new RetryRules(replica, resumeLater);
@@ -85,6 +88,9 @@ public final class AdmissionRules {
             return new Reject(PartitionError.EARLIER_BATCH_REJECTED);
         }
         if (leader == null) {
+            if (mustWaitForFormerLeaders(batch)) {
+                return Wait.FORWARDED_BATCHES;
+            }
             return isLeadershipExpected.getAsBoolean() && !batch.overtakesRetry() && canWait(batch, SHORT_WAIT_MS)
                     ? Wait.ELECTION
                     : new Redirect();
@@ -113,6 +119,13 @@ public final class AdmissionRules {
                 : checkGap(batch, classification, leader, earlier);
         Decision decision = gapDecision != null ? gapDecision : decideNewBatch(batch, leader, earlier);
         return decision instanceof Append ? searchUnknownProducer(batch, leader, earlier) : decision;
+    }
+
+    private boolean mustWaitForFormerLeaders(IncomingBatch batch) {
+        return batch.origin != null
+                && batch.isForwardable()
+                && barrier.mustWait(batch.origin.client(), batch.arrivalTimeMs)
+                && canWait(batch, LONG_WAIT_MS);
     }
 
     /** Returns {@link Append} unless the batch may be the retry of an expired producer. */
@@ -152,7 +165,7 @@ public final class AdmissionRules {
         return mayBeStored
                         || forwarded.isOutdated(
                                 leader.getEpoch(), replica.getShard().getAclVersion())
-                        || races.hasDirectBatch(batch.identity.checksum())
+                        || directBatches.containsBatch(batch.identity.checksum())
                 ? NOT_LEADER
                 : null;
     }
@@ -175,9 +188,7 @@ public final class AdmissionRules {
             if (forwarder.hasOpenPredecessor(batch) && canWait(batch, LONG_WAIT_MS)) {
                 return Wait.FORWARDED_BATCHES;
             }
-            if (batch.isForwardable()
-                    && races.mayHaveBatchesInTransit(batch, leader.getStartTimeMs())
-                    && canWait(batch, LONG_WAIT_MS)) {
+            if (mustWaitForFormerLeaders(batch)) {
                 return Wait.FORWARDED_BATCHES;
             }
         } else if (isFromUnknownProducer(batch)

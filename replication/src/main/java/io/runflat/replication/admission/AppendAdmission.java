@@ -18,6 +18,7 @@ import io.runflat.replication.state.CoalescedTask;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.Ticker;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,8 @@ public final class AppendAdmission {
     private final ReplicaState replica;
     private final Supplier<@Nullable Leader> findLeader;
     private final BatchForwarder forwarder;
-    private final ForwardingRaces races;
+    private final DirectBatches directBatches;
+    private final HandoverBarrier barrier;
     private final AdmissionRules rules;
     private final WaitingBatches waiting = new WaitingBatches();
     private final Ticker.Task tickTask;
@@ -50,12 +52,14 @@ public final class AppendAdmission {
         this.replica = replica;
         this.findLeader = findLeader;
         this.forwarder = forwarder;
-        this.races = new ForwardingRaces(replica);
+        this.directBatches = new DirectBatches(replica.getShard());
         CoalescedTask resumeTask = new CoalescedTask(replica.getShard().getLoop(), this::decideWaitingBatches);
-        this.rules = new AdmissionRules(replica, races, forwarder, isLeadershipExpected, resumeTask::requestRun);
+        this.barrier = new HandoverBarrier(replica, forwarder.getClients(), resumeTask::requestRun);
+        this.rules = new AdmissionRules(
+                replica, directBatches, barrier, forwarder, isLeadershipExpected, resumeTask::requestRun);
         this.tickTask = replica.getShard().getTicker().createTask(() -> {
             decideWaitingBatches();
-            return races.removeExpired() || !waiting.isEmpty();
+            return directBatches.removeExpired() || !waiting.isEmpty();
         });
     }
 
@@ -74,6 +78,24 @@ public final class AppendAdmission {
         } else if (passRequired) {
             decideWaitingBatches();
         }
+    }
+
+    /** Called when a leader epoch has ended. {@code brokerId} may be {@link PartitionInfo#NO_BROKER}. */
+    public void recordFormerLeader(int brokerId) {
+        barrier.recordPeer(brokerId);
+    }
+
+    /** Called when a leader epoch of this replica has started. */
+    public void onElected() {
+        barrier.onElected();
+    }
+
+    HandoverBarrier getBarrier() {
+        return barrier;
+    }
+
+    List<IncomingBatch> listHeldBatches() {
+        return waiting.listBatches();
     }
 
     /** Called when a leader epoch of this replica has ended. */
@@ -104,7 +126,7 @@ public final class AppendAdmission {
 
     private void adoptRetryOrder(IncomingBatch batch) {
         if (batch.reversesRetries()) {
-            forwarder.getAnnouncer().getOrders().adoptOrder(batch, races::hasDirectBatch);
+            forwarder.getAnnouncer().getOrders().adoptOrder(batch, directBatches::containsBatch);
         }
     }
 
@@ -172,10 +194,9 @@ public final class AppendAdmission {
         if (batch.callback instanceof ForwardedAppend forwarded) {
             forwarded.reportPosition(
                     RecordBatches.getLeaderEpoch(batch.source, batch.index), baseOffset, logAppendTimeMs);
-            races.recordForwardedBatch(replica.getShard().getTimeMs() - forwarded.getAgeMs());
-            tickTask.activate();
+            barrier.recordPeer(forwarded.request.brokerId());
         } else if (batch.reversesRetries()) {
-            races.recordDirectBatch(batch);
+            directBatches.addBatch(batch.identity.checksum());
             tickTask.activate();
         }
         batch.recordAcceptance();

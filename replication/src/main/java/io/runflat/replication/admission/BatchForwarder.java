@@ -6,6 +6,7 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.ClientActivity;
+import io.runflat.replication.ClientInput;
 import io.runflat.replication.ForwardingPolicy;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.RejectionHistory;
@@ -21,11 +22,10 @@ import org.jspecify.annotations.Nullable;
  * Forwards or rejects the batches for which this broker is not the leader. Owned by the shard's event loop.
  *
  * <p>Clients reorder rejected batches that have no sequences. So those are forwarded to the leader and acknowledged
- * with its offset, and the connection is then closed to make the client refresh its metadata; see
- * {@link ClientActivity#markForwarded}.
+ * with its offset, and the connection then tells the client of that leader; see {@link ClientActivity#markForwarded}.
  *
  * <p>A batch that arrives after its retry would be a second copy, behind newer batches. So a batch is sent only while
- * its client waits for it, and the leader bounds its time in transit; see {@link ForwardingRaces}.
+ * its client waits for it, and the leader bounds its time in transit; see {@link DirectBatches}.
  */
 public final class BatchForwarder {
     /** The end of the last leader epoch of a broker that has not led the partition. */
@@ -41,11 +41,37 @@ public final class BatchForwarder {
     private final ForwardingClients clients;
     private final RetryAnnouncer announcer;
     private final Map<QueueKey, ForwardingQueue> queues = new LinkedHashMap<>();
+    private volatile ClientInput clientInput = (_, action) -> action.run();
 
     public BatchForwarder(ShardContext shard, Transport transport) {
         this.shard = shard;
         this.clients = new ForwardingClients(shard, transport);
         this.announcer = new RetryAnnouncer(shard, clients);
+    }
+
+    /** Thread-safe. */
+    public void setClientInput(ClientInput input) {
+        clientInput = input;
+    }
+
+    ClientInput getClientInput() {
+        return clientInput;
+    }
+
+    ShardContext getShard() {
+        return shard;
+    }
+
+    ForwardingClients getClients() {
+        return clients;
+    }
+
+    /** Returns the batches of the partition that are being forwarded. */
+    List<IncomingBatch> listBatches(PartitionId partitionId) {
+        return queues.entrySet().stream()
+                .filter(entry -> entry.getKey().partitionId.equals(partitionId))
+                .flatMap(entry -> entry.getValue().streamBatches())
+                .toList();
     }
 
     RetryAnnouncer getAnnouncer() {

@@ -41,11 +41,6 @@ final class ForwardedAppend implements AppendCallback {
                 || request.metadataVersion() < aclVersion;
     }
 
-    /** Returns how long ago the batch reached its forwarder. */
-    long getAgeMs() {
-        return service.getNowMs() - request.arrivalTimeMs();
-    }
-
     /** The batch is in the log, where it has {@code leaderEpoch} and {@code baseOffset}. */
     void reportPosition(int leaderEpoch, long baseOffset, long logAppendTimeMs) {
         position = new Result(request.requestId(), Status.APPENDED, leaderEpoch, baseOffset, logAppendTimeMs);

@@ -1,6 +1,7 @@
 package io.runflat.replication.admission;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.runflat.common.MalformedDataException;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.ForwardingMessages;
@@ -57,7 +58,7 @@ final class ForwardingClient implements ConnectionListener {
     private long probeStartMs;
     private long peerTimeExpiryMs = Long.MIN_VALUE;
     private long peerTimeMs;
-    private long peerClockOffsetMs;
+
     private boolean unsupported;
     private boolean closed;
 
@@ -83,11 +84,6 @@ final class ForwardingClient implements ConnectionListener {
     /** The peer's monotonic time in its last response to a probe. */
     long getPeerTimeMs() {
         return peerTimeMs;
-    }
-
-    /** The result is too low by the transit time of the last response to a probe. */
-    long convertToPeerTimeMs(long monotonicTimeMs) {
-        return monotonicTimeMs + peerClockOffsetMs;
     }
 
     boolean canPipeline() {
@@ -119,6 +115,15 @@ final class ForwardingClient implements ConnectionListener {
         tickTask.activate();
     }
 
+    /** Sends a request without a body. {@code onComplete} runs after its result or the close, possibly inline. */
+    void sendWhenReady(LongFunction<Message> createRequest, Runnable onComplete) {
+        if (closed) {
+            onComplete.run();
+        } else if (requireReady(() -> sendWhenReady(createRequest, onComplete))) {
+            sendRequest(createRequest, Unpooled.EMPTY_BUFFER, _ -> onComplete.run());
+        }
+    }
+
     void close() {
         if (!closed) {
             closed = true;
@@ -147,7 +152,7 @@ final class ForwardingClient implements ConnectionListener {
             case Probe probe -> {
                 long nowMs = shard.getLoop().getClock().getMonotonicMs();
                 peerTimeMs = probe.timeMs();
-                peerClockOffsetMs = peerTimeMs - nowMs;
+
                 peerTimeExpiryMs = nowMs + PROBE_INTERVAL_MS;
                 probeOpen = false;
                 runReadyListeners();

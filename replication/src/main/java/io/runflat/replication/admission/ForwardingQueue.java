@@ -15,6 +15,7 @@ import io.runflat.replication.state.ShardContext;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +98,10 @@ final class ForwardingQueue {
         // The extra millisecond covers the rounding of the clock.
         shard.getLoop().scheduleMs(Math.max(0, getSendTimeMs(batch) + 1 - getNowMs()), advanceTask);
         advance();
+    }
+
+    Stream<IncomingBatch> streamBatches() {
+        return Stream.concat(attempts.stream().map(attempt -> attempt.batch), unsent.stream());
     }
 
     /** Takes the next step. Idempotent. */
@@ -192,7 +197,7 @@ final class ForwardingQueue {
                         origin.metadataVersion(),
                         leaderEpoch,
                         batch.identity.checksum(),
-                        target.convertToPeerTimeMs(origin.arrivalTimeMs()),
+                        shard.getBrokerId(),
                         timeoutMs,
                         batch.wasAppended,
                         batch.hasEarlierPosition),
@@ -227,7 +232,7 @@ final class ForwardingQueue {
             attempts.remove(attempt);
             batch.recordAcceptance();
             batch.callback.setLogAppendTime(result.logAppendTimeMs());
-            batch.callback.onAppendComplete(PartitionError.NONE, result.baseOffset());
+            batch.onAppendComplete(PartitionError.NONE, result.baseOffset());
         }
         if (result != null) {
             lastProgressMs = shard.getTimeMs();

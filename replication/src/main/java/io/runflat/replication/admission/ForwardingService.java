@@ -2,6 +2,7 @@ package io.runflat.replication.admission;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
+import io.runflat.common.PartitionId;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
@@ -9,6 +10,7 @@ import io.runflat.replication.Shard;
 import io.runflat.replication.protocol.ForwardingMessages;
 import io.runflat.replication.protocol.ForwardingMessages.Announcement;
 import io.runflat.replication.protocol.ForwardingMessages.Append;
+import io.runflat.replication.protocol.ForwardingMessages.Flush;
 import io.runflat.replication.protocol.ForwardingMessages.Message;
 import io.runflat.replication.protocol.ForwardingMessages.Probe;
 import io.runflat.replication.protocol.ForwardingMessages.Result;
@@ -16,16 +18,26 @@ import io.runflat.replication.protocol.ForwardingMessages.Status;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.ProtocolVersions;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Serves one peer's {@link ForwardingClient}. Owned by the shard's event loop. */
 public final class ForwardingService implements ConnectionListener {
     private final Shard shard;
     private final Connection connection;
+    private final BatchForwarder forwarder;
+    private final Function<PartitionId, @Nullable AppendAdmission> findAdmission;
     private final AnnouncedOrders orders;
     private final ForwardedChains chains;
     private boolean closed;
 
-    public ForwardingService(Shard shard, Connection connection, BatchForwarder forwarder) {
+    public ForwardingService(
+            Shard shard,
+            Connection connection,
+            BatchForwarder forwarder,
+            Function<PartitionId, @Nullable AppendAdmission> findAdmission) {
+        this.forwarder = forwarder;
+        this.findAdmission = findAdmission;
         this.shard = shard;
         this.connection = connection;
         this.orders = forwarder.getAnnouncer().getOrders();
@@ -46,6 +58,13 @@ public final class ForwardingService implements ConnectionListener {
                 orders.addOrder(announcement.partitionId(), announcement.checksums(), null);
                 sendMessage(new Result(announcement.requestId(), Status.COMPLETED));
             }
+            case Flush flush ->
+                new ForwardingFlush(
+                                forwarder,
+                                flush,
+                                () -> findAdmission.apply(flush.partitionId()),
+                                () -> sendMessage(new Result(flush.requestId(), Status.COMPLETED)))
+                        .start();
             case Result result -> throw new MalformedDataException(result + " is not a request");
         }
     }

@@ -58,6 +58,9 @@ final class IncomingBatch implements AppendCallback {
     /** Whether a later request of the same producer was admitted while this batch waited for its predecessor. */
     boolean delaysResponse;
 
+    /** Whether the batch has its result, which may still wait for an announcement. */
+    boolean isComplete;
+
     IncomingBatch(
             PartitionId partitionId,
             ByteBuf source,
@@ -143,6 +146,7 @@ final class IncomingBatch implements AppendCallback {
     }
 
     void rejectBatch(PartitionError error, int leaderEpoch) {
+        isComplete = true;
         RetryOrder order = findRetryOrder();
         if (origin != null && order != null && error == PartitionError.EARLIER_BATCH_REJECTED) {
             order.recordOvertake(identity.checksum(), origin.arrivalTimeMs());
@@ -177,6 +181,7 @@ final class IncomingBatch implements AppendCallback {
     @Override
     public void onAppendComplete(PartitionError error, long baseOffset) {
         if (error == PartitionError.NONE || identity.isIdempotent()) {
+            isComplete = true;
             callback.onAppendComplete(error, baseOffset);
         } else {
             rejectBatch(error, RejectionHistory.NO_EPOCH);

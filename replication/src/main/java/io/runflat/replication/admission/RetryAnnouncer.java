@@ -1,13 +1,14 @@
 package io.runflat.replication.admission;
 
-import io.netty.buffer.Unpooled;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.ClientActivity;
 import io.runflat.replication.protocol.ForwardingMessages.Announcement;
 import io.runflat.replication.state.ShardContext;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -16,9 +17,12 @@ import java.util.stream.Stream;
  * keep that order on another connection; see {@link AnnouncedOrders}. Owned by the shard's event loop.
  */
 final class RetryAnnouncer {
+    private record Delivery(PartitionId partitionId, CompletableFuture<Void> completion) {}
+
     private final ShardContext shard;
     private final ForwardingClients clients;
     private final AnnouncedOrders orders;
+    private final Set<Delivery> openDeliveries = new LinkedHashSet<>();
 
     RetryAnnouncer(ShardContext shard, ForwardingClients clients) {
         this.shard = shard;
@@ -40,6 +44,13 @@ final class RetryAnnouncer {
                 .toArray(CompletableFuture[]::new));
     }
 
+    List<CompletableFuture<Void>> listOpenDeliveries(PartitionId partitionId) {
+        return openDeliveries.stream()
+                .filter(delivery -> delivery.partitionId.equals(partitionId))
+                .map(Delivery::completion)
+                .toList();
+    }
+
     /** Runs {@code action} as a task of the shard, so that no future swallows its exception. */
     void runAfter(CompletableFuture<Void> delivery, Runnable action) {
         var _ = delivery.thenRun(() -> shard.getLoop().execute(action));
@@ -51,22 +62,13 @@ final class RetryAnnouncer {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Void> completion = new CompletableFuture<>();
-        sendWhenReady(clients.getClient(peer, partitionId), partitionId, checksums, completion);
+        Delivery delivery = new Delivery(partitionId, completion);
+        openDeliveries.add(delivery);
+        clients.getClient(peer, partitionId)
+                .sendWhenReady(requestId -> new Announcement(requestId, partitionId, checksums), () -> {
+                    openDeliveries.remove(delivery);
+                    completion.complete(null);
+                });
         return completion;
-    }
-
-    private static void sendWhenReady(
-            ForwardingClient client,
-            PartitionId partitionId,
-            List<Integer> checksums,
-            CompletableFuture<Void> completion) {
-        if (client.isClosed()) {
-            completion.complete(null);
-        } else if (client.requireReady(() -> sendWhenReady(client, partitionId, checksums, completion))) {
-            client.sendRequest(
-                    requestId -> new Announcement(requestId, partitionId, checksums),
-                    Unpooled.EMPTY_BUFFER,
-                    _ -> completion.complete(null));
-        }
     }
 }

@@ -22,6 +22,7 @@ public final class ForwardingMessages {
     private static final byte APPEND = 71;
     private static final byte ANNOUNCEMENT = 72;
     private static final byte RESULT = 73;
+    private static final byte FLUSH = 74;
     private static final EnumTags<Status> STATUS_TAGS = new EnumTags<>(Status.class);
 
     private ForwardingMessages() {}
@@ -39,6 +40,7 @@ public final class ForwardingMessages {
             case APPEND -> Append.readFrom(message);
             case ANNOUNCEMENT -> Announcement.readFrom(message);
             case RESULT -> Result.readFrom(message);
+            case FLUSH -> Flush.readFrom(message);
             default -> throw new MalformedDataException("Unknown forwarding message type " + type);
         };
     }
@@ -62,7 +64,7 @@ public final class ForwardingMessages {
      * @param leaderTimeMs from the response to a recent probe
      * @param metadataVersion the ACLs that allowed the batch are at least as new as this version
      * @param clientChecksum the batch's checksum before it got a LogAppendTime
-     * @param arrivalTimeMs when the batch reached the sender, by the clock of {@code leaderTimeMs}; never too late
+     * @param brokerId the sender
      * @param timeoutMs how long the leader waits for the commit
      * @param wasAppended whether an earlier leader has appended it, at the epoch and offset in its header
      * @param hasEarlierPosition whether a leader before that one has appended it too
@@ -75,14 +77,14 @@ public final class ForwardingMessages {
             long metadataVersion,
             int leaderEpoch,
             int clientChecksum,
-            long arrivalTimeMs,
+            int brokerId,
             int timeoutMs,
             boolean wasAppended,
             boolean hasEarlierPosition)
             implements Message {
         public static final long NO_PREDECESSOR = -1;
 
-        private static final int SIZE = 5 * Long.BYTES + Fields.PARTITION_ID_SIZE + 3 * Integer.BYTES + 2 * Byte.BYTES;
+        private static final int SIZE = 4 * Long.BYTES + Fields.PARTITION_ID_SIZE + 4 * Integer.BYTES + 2 * Byte.BYTES;
 
         private static Append readFrom(ByteBuf message) {
             Fields.requireBytes(message, SIZE);
@@ -94,7 +96,7 @@ public final class ForwardingMessages {
                     message.readLong(),
                     message.readInt(),
                     message.readInt(),
-                    message.readLong(),
+                    message.readInt(),
                     message.readInt(),
                     message.readBoolean(),
                     message.readBoolean());
@@ -116,7 +118,7 @@ public final class ForwardingMessages {
                     .writeLong(metadataVersion)
                     .writeInt(leaderEpoch)
                     .writeInt(clientChecksum)
-                    .writeLong(arrivalTimeMs)
+                    .writeInt(brokerId)
                     .writeInt(timeoutMs)
                     .writeBoolean(wasAppended)
                     .writeBoolean(hasEarlierPosition);
@@ -149,11 +151,28 @@ public final class ForwardingMessages {
         }
     }
 
+    /**
+     * Asks a former leader to complete the partition's batches that have reached it. The sender was elected in
+     * {@code leaderEpoch}.
+     */
+    public record Flush(long requestId, PartitionId partitionId, int leaderEpoch) implements Message {
+        private static Flush readFrom(ByteBuf message) {
+            Fields.requireBytes(message, Long.BYTES + Fields.PARTITION_ID_SIZE + Integer.BYTES);
+            return new Flush(message.readLong(), Fields.readPartitionId(message), message.readInt());
+        }
+
+        @Override
+        public ByteBuf writeTo(ByteBuf message) {
+            Fields.writePartitionId(message.writeByte(FLUSH).writeLong(requestId), partitionId);
+            return message.writeInt(leaderEpoch);
+        }
+    }
+
     public enum Status {
         /** The batch is in the leader's log. Another result follows. */
         @WireTag(70)
         APPENDED,
-        /** The batch is committed, or the announcement is recorded. */
+        /** The batch is committed, the announcement is recorded, or the flush is complete. */
         @WireTag(71)
         COMPLETED,
         /** The request's leader epoch has ended. */

@@ -79,6 +79,10 @@ final class Replica implements Partition, PartitionLog.Listener {
         return state;
     }
 
+    AppendAdmission getAdmission() {
+        return admission;
+    }
+
     @Nullable
     Leader findLeader() {
         return leader;
@@ -109,6 +113,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         }
         if (info.leaderEpoch() != previous.leaderEpoch()) {
             stopRole();
+            admission.recordFormerLeader(previous.leader());
             startRole();
         } else if (leader != null) {
             leader.onPartitionEpochChanged();
@@ -167,6 +172,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         int leaderId = state.getInfo().leader();
         if (leaderId == state.getShard().getBrokerId()) {
             leader = new Leader(state, proposals, senders);
+            admission.onElected();
         } else if (leaderId != PartitionInfo.NO_BROKER) {
             follower = new Follower(state, receivers, rangeFetcher::requestBackfill);
         }

@@ -9,6 +9,7 @@ import io.runflat.lifecycle.MetadataListener;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.MetadataDelta;
+import io.runflat.replication.ClientInput;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
 import io.runflat.replication.compaction.CompactionWorker;
@@ -124,6 +125,11 @@ public final class ReplicaManager implements Shards, MetadataListener {
 
     public void setIsolated(boolean isolated) {
         contexts.forEach(context -> context.setIsolated(isolated));
+    }
+
+    @Override
+    public void setClientInput(ClientInput input) {
+        shards.forEach(shard -> shard.setClientInput(input));
     }
 
     @Override

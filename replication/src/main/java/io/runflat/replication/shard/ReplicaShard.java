@@ -12,9 +12,11 @@ import io.runflat.metadata.MetadataDelta;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.AppendCallback;
+import io.runflat.replication.ClientInput;
 import io.runflat.replication.Confirmation;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;
+import io.runflat.replication.admission.AppendAdmission;
 import io.runflat.replication.admission.BatchForwarder;
 import io.runflat.replication.admission.ForwardingService;
 import io.runflat.replication.compaction.ShardCompactor;
@@ -108,7 +110,7 @@ final class ReplicaShard implements Shard {
         transport.registerService(
                 ForwardingMessages.getServiceName(index),
                 loop,
-                connection -> new ForwardingService(this, connection, forwarder));
+                connection -> new ForwardingService(this, connection, forwarder, this::findAdmission));
         this.pendingChanges = new SlicedWork(loop, SLICE_REPLICA_COUNT, senders::onImageApplied);
         for (ConnectionKind kind : ConnectionKind.values()) {
             transport.registerService(
@@ -118,6 +120,11 @@ final class ReplicaShard implements Shard {
                 RangeRequest.getServiceName(index),
                 loop,
                 connection -> new RangeService(context, connection, this::findLog, repairServices));
+    }
+
+    /** Thread-safe. */
+    void setClientInput(ClientInput input) {
+        forwarder.setClientInput(input);
     }
 
     /** Thread-safe. */
@@ -316,6 +323,11 @@ final class ReplicaShard implements Shard {
         Replica replica = replicas.get(subscription.partitionId());
         Leader leader = replica == null ? null : replica.findLeader();
         return leader == null ? null : leader.openStream(subscription, input);
+    }
+
+    private @Nullable AppendAdmission findAdmission(PartitionId partitionId) {
+        Replica replica = replicas.get(partitionId);
+        return replica == null ? null : replica.getAdmission();
     }
 
     private @Nullable PartitionLog findLog(PartitionId partitionId) {

@@ -3,8 +3,9 @@ package io.runflat.replication.state;
 import io.runflat.replication.ClientActivity;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
-/** The client connections that have sent one partition's current leader a batch without a producer ID. */
+/** The client connections that have sent one replica a batch without a producer ID. */
 public final class UnsequencedProducers {
     private static final int MIN_CLEANUP_COUNT = 16;
 
@@ -13,23 +14,27 @@ public final class UnsequencedProducers {
 
     private int cleanupCount = MIN_CLEANUP_COUNT;
 
-    UnsequencedProducers() {}
-
-    public void recordBatch(ClientActivity client, long arrivalTimeMs) {
-        if (firstArrivalTimesMs.containsKey(client)) {
-            return;
+    /** Returns the arrival time of the first batch of {@code client}. */
+    public long recordBatch(ClientActivity client, long arrivalTimeMs) {
+        Long firstTimeMs = firstArrivalTimesMs.get(client);
+        if (firstTimeMs != null) {
+            return firstTimeMs;
         }
         if (firstArrivalTimesMs.size() >= cleanupCount) {
             firstArrivalTimesMs.keySet().removeIf(ClientActivity::isClosed);
             cleanupCount = MIN_CLEANUP_COUNT + 2 * firstArrivalTimesMs.size();
         }
         firstArrivalTimesMs.put(client, arrivalTimeMs);
+        return arrivalTimeMs;
     }
 
-    /** Returns when the first batch of {@code client} arrived, or {@code defaultTimeMs} if none is recorded. */
-    public long getFirstArrivalTimeMs(ClientActivity client, long defaultTimeMs) {
-        Long timeMs = firstArrivalTimesMs.get(client);
-        return timeMs == null ? defaultTimeMs : timeMs;
+    /** From now on, the first batch of {@code client} counts as older than any other event. */
+    public void markOrdered(ClientActivity client) {
+        firstArrivalTimesMs.put(client, Long.MIN_VALUE);
+    }
+
+    public Set<ClientActivity> listConnections() {
+        return Set.copyOf(firstArrivalTimesMs.keySet());
     }
 
     public boolean hasOpenConnection() {

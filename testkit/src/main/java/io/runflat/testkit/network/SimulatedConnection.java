@@ -12,7 +12,6 @@ import io.runflat.testkit.SimulationScheduler;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.ConnectionListener.CloseCause;
-import io.runflat.transport.ProtocolVersions;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -84,7 +83,7 @@ final class SimulatedConnection implements Connection {
 
     @Override
     public int getProtocolVersion() {
-        return ProtocolVersions.SUPPORTED.highest();
+        return network.getProtocolVersion();
     }
 
     @Override

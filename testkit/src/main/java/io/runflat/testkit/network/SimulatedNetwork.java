@@ -3,6 +3,7 @@ package io.runflat.testkit.network;
 import io.runflat.common.Endpoint;
 import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.SimulationScheduler;
+import io.runflat.transport.ProtocolVersions;
 import io.runflat.transport.Transport;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +27,7 @@ public final class SimulatedNetwork {
     private record Link(Endpoint source, Endpoint destination) {}
 
     private final SimulationScheduler scheduler;
+    private int protocolVersion = ProtocolVersions.SUPPORTED.highest();
     private final RandomGenerator random;
     private final Map<Endpoint, SimulatedTransport> transports = new HashMap<>();
     private final Set<Link> blockedLinks = new HashSet<>();
@@ -66,6 +68,15 @@ public final class SimulatedNetwork {
     public void setDelaySpikes(double probability, long maxNanos) {
         spikeProbability = probability;
         maxSpikeNanos = maxNanos;
+    }
+
+    /** Applies to all connections, so call it while no message is in transit. */
+    public void setProtocolVersion(int version) {
+        protocolVersion = version;
+    }
+
+    int getProtocolVersion() {
+        return protocolVersion;
     }
 
     /** Delays all that {@code source} sends, and with {@code lossProbability} by a retransmission timeout more. */

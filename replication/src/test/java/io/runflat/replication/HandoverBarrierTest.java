@@ -1,0 +1,139 @@
+package io.runflat.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.replication.TestBroker.AppendResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A client without idempotence sends batch 1 to broker 1, and batch 2 to its successor. */
+class HandoverBarrierTest {
+    private static final long CONNECTION_ID = 1;
+
+    private final TestCluster cluster = new TestCluster();
+    private final TestBroker formerLeader = cluster.getBroker(1);
+    private final TestBroker leader = cluster.getBroker(2);
+    private final List<Runnable> inputActions = new ArrayList<>();
+    private Set<ClientActivity> awaitedProducers = Set.of();
+
+    @BeforeEach
+    void sendFirstBatch() {
+        List.of(1, 2, 3).forEach(id -> cluster.getBroker(id).otherClientsForwarding = ForwardingPolicy.ALWAYS);
+        cluster.waitForResult(formerLeader.appendFromClient(0, CONNECTION_ID));
+        cluster.scheduler.runForMs(1_000);
+    }
+
+    @Test
+    void firstBatchWaitsForTheUnreadInputOfTheFormerLeader() {
+        electLeader(2);
+        delayInput();
+        AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
+        cluster.scheduler.runForMs(3_000);
+        assertThat(awaitedProducers).containsExactly(formerLeader.getClient(CONNECTION_ID));
+        readFirstBatch();
+
+        assertThat(cluster.waitForResult(second).baseOffset).isEqualTo(2);
+        assertThat(leader.readCommitted()).containsExactly(0L, 1L, 2L);
+    }
+
+    @Test
+    void firstBatchWaitsUntilTheFormerLeaderHasAppliedTheElection() {
+        cluster.electLeader(2, List.of(1, 2, 3), 2, 3);
+        formerLeader.appendFromClient(1, CONNECTION_ID);
+        AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
+        cluster.scheduler.runForMs(200);
+        cluster.publishImage();
+
+        assertThat(cluster.waitForResult(second).baseOffset).isEqualTo(2);
+        assertThat(leader.readCommitted()).containsExactly(0L, 1L, 2L);
+    }
+
+    @Test
+    void firstBatchKeepsWaitingAfterTheNextElection() {
+        electLeader(2);
+        delayInput();
+        AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
+        cluster.scheduler.runForMs(10);
+        electLeader(3);
+        AppendResult third = cluster.getBroker(3).appendFromClient(3, CONNECTION_ID);
+        cluster.scheduler.runForMs(500);
+        readFirstBatch();
+
+        assertThat(List.of(second, third))
+                .allMatch(result -> cluster.waitForResult(result).error == PartitionError.NONE);
+        assertThat(cluster.getBroker(3).readCommitted()).containsExactly(0L, 1L, 2L, 3L);
+    }
+
+    @Test
+    void firstBatchesOfTwoLeadersDoNotWaitForEachOther() {
+        electLeader(2);
+        AppendResult first = leader.appendFromClient(1, CONNECTION_ID);
+        cluster.scheduler.runForMs(10);
+        cluster.electLeader(1, List.of(1, 2, 3));
+        AppendResult second = formerLeader.appendFromClient(2, CONNECTION_ID);
+        cluster.scheduler.runForMs(400);
+
+        assertThat(List.of(first.baseOffset, second.baseOffset)).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void unresponsiveFormerLeaderDelaysOnlyTheFirstBatchUntilItsProbeTimesOut() {
+        formerLeader.process.pause();
+        cluster.electLeader(2, List.of(2, 3));
+        AppendResult first = leader.appendFromClient(1, CONNECTION_ID);
+        cluster.scheduler.runForMs(1_300);
+        AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
+        cluster.scheduler.runForMs(20);
+
+        assertThat(List.of(first.baseOffset, second.baseOffset)).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void fencedFormerLeaderIsNotAwaited() {
+        formerLeader.process.pause();
+        formerLeader.fenced = true;
+        cluster.electLeader(2, List.of(2, 3));
+        AppendResult first = leader.appendFromClient(1, CONNECTION_ID);
+        cluster.scheduler.runForMs(200);
+
+        assertThat(first.baseOffset).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "handover-during-upgrade", withExceptions = AssertionError.class)
+    void uncommittedBatchIsStoredOnceByALeaderOfProtocolVersion3() {
+        cluster.network.setProtocolVersion(3);
+        List.of(2, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(true));
+        AppendResult first = formerLeader.appendFromClient(1, CONNECTION_ID);
+        cluster.scheduler.runForMs(20);
+        cluster.electLeader(2, List.of(1, 2, 3));
+        List.of(2, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(false));
+        if (cluster.waitForResult(first).error != PartitionError.NONE) {
+            cluster.waitForResult(leader.appendFromClient(1, CONNECTION_ID));
+        }
+
+        assertThat(leader.readCommitted()).containsExactly(0L, 1L);
+    }
+
+    private void electLeader(int brokerId) {
+        cluster.electLeader(brokerId, List.of(1, 2, 3));
+        cluster.scheduler.runForMs(100);
+    }
+
+    private void delayInput() {
+        formerLeader.setClientInput((producers, action) -> {
+            awaitedProducers = producers;
+            inputActions.add(action);
+        });
+    }
+
+    private void readFirstBatch() {
+        formerLeader.appendFromClient(1, CONNECTION_ID);
+        formerLeader.setClientInput((_, action) -> action.run());
+        inputActions.forEach(Runnable::run);
+    }
+}
