@@ -124,11 +124,25 @@ class SubstitutePolicyTest extends SubstituteFixture {
     }
 
     @Test
+    void leavesTheHandoverOfAnIncompleteLeaderToItAndWithdrawsItAfterTheBackfill() {
+        startCluster(3);
+        changeIsr(List.of(1, 2, 3), List.of(1));
+        runForMs(5_000);
+        assertThat(getPartition().leader()).isEqualTo(1);
+        assertThat(getPartition().handoverTarget()).isEqualTo(2);
+
+        changeIsr(List.of(1, 2, 3), List.of());
+        assertThat(getPartition().handoverTarget()).isEqualTo(PartitionInfo.NO_BROKER);
+    }
+
+    @Test
     void retiringLeaderHandsOver() {
         startCluster(4);
         cluster.crashBroker(3);
         changeIsr(List.of(1, 2, 4), List.of(1, 2));
-        cluster.waitUntil(() -> getPartition().leader() == 4, 1_000);
+        assertThat(getPartition().handoverTarget()).isEqualTo(4);
+        assertThat(sendProposal(Action.COMPLETE_HANDOVER, getPartition().isr(), null)).isEqualTo(ControllerError.NONE);
+        assertThat(getPartition().leader()).isEqualTo(4);
         changeIsr(List.of(1, 2, 4), List.of());
         cluster.restartBroker(3);
         cluster.waitUntil(() -> getPartition().canEnterSlot(3), RETURN_DELAY_MS);

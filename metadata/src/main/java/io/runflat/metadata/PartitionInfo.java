@@ -393,13 +393,15 @@ public record PartitionInfo(
     }
 
     /**
-     * Returns whether only the leader's degraded disk calls for a handover. The leader then chooses its time, because a
+     * Returns whether only the leader's degraded disk calls for a handover, or the absent ranges that such a disk leaves. The leader then chooses its time, because a
      * move can reorder the batches of producers without idempotence.
      */
     public boolean isHandoverDeferrable(BrokerInfo leaderInfo) {
+        ReplicaCondition condition = ReplicaCondition.evaluateReplica(leaderInfo, getDirectoryId(leader));
         return targetReplicas.isEmpty()
                 && leaderInfo.impairment() == null
-                && ReplicaCondition.evaluateReplica(leaderInfo, getDirectoryId(leader)) == ReplicaCondition.DEGRADED;
+                && (condition == ReplicaCondition.DEGRADED
+                        || (condition == ReplicaCondition.HEALTHY && !isComplete(leader) && shouldBackfill(leader)));
     }
 
     /** Returns whether writes are rejected until another replica joins the ISR. */

@@ -75,7 +75,7 @@ public interface ReadablePartition extends PartitionStatus {
     @Nullable
     OffsetRange findLostRange(long offset);
 
-    /** See {@link io.runflat.storage.PartitionLog#findBatchByTimestamp}. */
+    /** See {@link io.runflat.storage.BatchReader#findBatchByTimestamp}. */
     void findBatchByTimestamp(long timestampMs, long fromOffset, Consumer<BatchLookup> callback);
 
     void findBatchWithMaxTimestamp(long fromOffset, Consumer<BatchLookup> callback);

@@ -2,6 +2,8 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.runflat.storage.BatchLookup;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.RecordBatches;
 import io.runflat.control.protocol.AlterPartitionsRequest.Action;
@@ -14,7 +16,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A leader with a stalled disk defers its handover for a producer without idempotence, and other clients wait for that
@@ -44,10 +45,11 @@ class DeferredHandoverTest {
         leader.reportedHealth = DirectoryHealth.DEGRADED;
         cluster.handoverTarget = 2;
         cluster.publishImage();
+        cluster.acceptCompletenessChanges();
     }
 
     @Test
-    void idleConnectionKeepsTheLeaderWhileIdempotentBatchesUseTheMemoryReserve() {
+    void idleConnectionKeepsTheLeaderWhileIdempotentBatchesBypassTheFullMemory() {
         for (int sequence = 0; hasMemoryCapacity(); sequence++) {
             cluster.waitForResult(leader.append(sequence, PRODUCER_ID, 0, sequence, IDEMPOTENT_CONNECTION_ID));
         }
@@ -55,7 +57,7 @@ class DeferredHandoverTest {
         cluster.scheduler.runForMs(100);
         assertThat(result.error).isEqualTo(PartitionError.NONE);
 
-        assertNoHandoverFor(14_000);
+        assertNoHandoverFor(60_000);
     }
 
     @Test
@@ -86,14 +88,13 @@ class DeferredHandoverTest {
     }
 
     @Test
-    @ExpectedToFail(value = "leader-stays-on-slow-disk", withExceptions = AssertionError.class)
     void timestampLookupDoesNotWaitForTheDiskOfALeaderThatStays() {
         leader.setReadsStalled(true);
         List<Object> results = new ArrayList<>();
         leader.getPartition().findBatchByTimestamp(0, 0, results::add);
         cluster.scheduler.runForMs(400);
 
-        assertThat(results).hasSize(1);
+        assertThat(results).singleElement().isInstanceOf(BatchLookup.Found.class);
     }
 
     @Test
@@ -167,34 +168,30 @@ class DeferredHandoverTest {
     @Test
     void idempotentBatchesCommitWhileAPipeliningProducerKeepsItsLeaderAndOrder() {
         fillMemory();
-        List<TestBroker.AppendResult> heldResults = new ArrayList<>();
+        List<TestBroker.AppendResult> results = new ArrayList<>();
         for (int sequence = 0; sequence < 40; sequence++) {
-            heldResults.add(leader.appendFromClient(sequence, CONNECTION_ID));
+            results.add(leader.appendFromClient(sequence, CONNECTION_ID));
             assertThat(appendIdempotentBatch(sequence, 50).error).isEqualTo(PartitionError.NONE);
         }
-        assertThat(heldResults).noneMatch(result -> result.error == PartitionError.NONE);
 
-        leader.setDiskStalled(false);
-        heldResults.forEach(cluster::waitForResult);
-
-        assertThat(heldResults).allMatch(result -> result.error == PartitionError.NONE);
-        assertThat(heldResults).extracting(result -> result.baseOffset).isSorted();
+        assertThat(results).allMatch(result -> result.error == PartitionError.NONE);
+        assertThat(results).extracting(result -> result.baseOffset).isSorted();
         assertThat(hasProposedHandover()).isFalse();
     }
 
     @Test
-    void commitsFromTheMemoryReserveDoNotExtendTheWaitOfAPipeliningProducer() {
+    void pipeliningProducerNeitherWaitsNorMovesWhileIdempotentBatchesCommit() {
         fillMemory();
-        sendBatches(5, 10);
         for (int sequence = 0; sequence < 31; sequence++) {
+            TestBroker.AppendResult result = leader.appendFromClient(sequence, CONNECTION_ID);
             appendIdempotentBatch(sequence, 500);
+            assertThat(result.error).isEqualTo(PartitionError.NONE);
         }
 
-        assertThat(hasProposedHandover()).isTrue();
+        assertThat(hasProposedHandover()).isFalse();
     }
 
     @Test
-    @ExpectedToFail(value = "leader-stays-on-slow-disk", withExceptions = AssertionError.class)
     void pipeliningProducerDoesNotDelayIdempotentBatchesBeyondTheMemoryReserve() {
         fillMemory();
         sendBatches(5, 10);
@@ -202,16 +199,28 @@ class DeferredHandoverTest {
         for (int sequence = 1; sequence < INITIAL_BATCH_COUNT && result.error == PartitionError.NONE; sequence++) {
             result = appendIdempotentBatch(sequence, 10);
         }
-        cluster.scheduler.runForMs(2_000);
 
-        assertThat(result.error == PartitionError.NONE || hasProposedHandover()).isTrue();
+        assertThat(result.error).isEqualTo(PartitionError.NONE);
+        assertThat(hasProposedHandover()).isFalse();
+    }
+
+    @Test
+    void stallThatOutlastsTheMemoryDoesNotReorderADelayedBatch() {
+        fillMemory();
+        assertDelayedBatchKeepsItsOrder();
+    }
+
+    @Test
+    @ExpectedToFail(value = "slow-disk-moves-leader-after-15-s", withExceptions = AssertionError.class)
+    void stallWithoutEnoughFollowersDoesNotReorderADelayedBatch() {
+        fillMemory();
+        cluster.getBroker(3).reportedHealth = DirectoryHealth.DEGRADED;
+        cluster.publishImage();
+        assertDelayedBatchKeepsItsOrder();
     }
 
     /** The client has delayed its first batch, as during a re-authentication, and sends the second to the leader. */
-    @Test
-    @ExpectedToFail(value = "slow-disk-moves-leader-after-15-s", withExceptions = AssertionError.class)
-    void stallThatOutlastsTheMemoryDoesNotReorderADelayedBatch() {
-        fillMemory();
+    private void assertDelayedBatchKeepsItsOrder() {
         cluster.scheduler.runForMs(16_000);
         leader.otherClientsForwarding = ForwardingPolicy.ALWAYS;
         TestBroker.AppendResult first;

@@ -2,6 +2,8 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.storage.TimestampQuery;
+import io.runflat.replication.protocol.LookupRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -21,7 +23,8 @@ class LeaderFuzzTest extends FuzzTest {
     private static final List<String> SERVICES = List.of(
             ConnectionKind.LIVE.getServiceName(0),
             ConnectionKind.CATCH_UP.getServiceName(0),
-            RangeRequest.getServiceName(0));
+            RangeRequest.getServiceName(0),
+            LookupRequest.getServiceName(0));
     private static final long STREAM_ID = 9;
 
     @Override
@@ -30,8 +33,11 @@ class LeaderFuzzTest extends FuzzTest {
         new RangeRequest(TestCluster.PARTITION_ID, 1, 9, 2, RangeRequest.Purpose.BACKGROUND).writeTo(repair);
         Stream<byte[]> inputs = Stream.of(LogPosition.EMPTY, new LogPosition(0, 2), new LogPosition(0, 9))
                 .flatMap(end -> Stream.of(createConnectionInput(0, end), createConnectionInput(1, end)));
+        ByteBuf lookup = Unpooled.buffer();
+        new LookupRequest(TestCluster.PARTITION_ID, new TimestampQuery.AtLeast(0, 1), 3).writeTo(lookup);
         return Stream.concat(
-                        inputs, Stream.of(FuzzMessage.encodeInput(new FuzzMessage(2, ByteBufUtil.getBytes(repair)))))
+                        inputs, Stream.of(FuzzMessage.encodeInput(new FuzzMessage(2, ByteBufUtil.getBytes(repair))),
+                        FuzzMessage.encodeInput(new FuzzMessage(3, ByteBufUtil.getBytes(lookup)))))
                 .toList();
     }
 

@@ -89,6 +89,7 @@ final class TestCluster implements ControllerChannel {
             .mapToObj(id -> new TestBroker(id, scheduler, network, this, PARTITION_ID))
             .toList();
     private int version;
+    private boolean acceptsCompleteness;
     TopicConfig topicConfig = TopicConfig.DEFAULT;
 
     TestCluster() {
@@ -138,6 +139,11 @@ final class TestCluster implements ControllerChannel {
     void commitIsr(Integer... newIsr) {
         isr = List.of(newIsr);
         publishImage();
+    }
+
+    /** From now on, records the completeness that the leader proposes. */
+    void acceptCompletenessChanges() {
+        acceptsCompleteness = true;
     }
 
     void setCommitRule(CommitRule newRule) {
@@ -244,6 +250,14 @@ final class TestCluster implements ControllerChannel {
     public <R> void send(ControllerRequest<R> request, long timeoutMs, EventLoop callbackLoop, Consumer<R> callback) {
         if (request instanceof AlterPartitionsRequest alterPartitions) {
             proposals.addAll(alterPartitions.proposals());
+            Proposal proposal = proposals.getLast();
+            if (acceptsCompleteness
+                    && proposal.incompleteReplicas() != null
+                    && proposal.isr().equals(isr)
+                    && proposal.partitionEpoch() == version - 1) {
+                incompleteReplicas = proposal.incompleteReplicas();
+                sendImage();
+            }
         } else if (request instanceof DeleteRecordsRequest deletion) {
             storeDeletedPrefix(deletion.deletions().getFirst().prefix());
             sendImage();

@@ -180,7 +180,7 @@ public final class ClusterSimulator {
         faults.endFaults();
         clients.forEach(SimulatedClient::beginFinishing);
         waitForProgress("recovery", this::findRecoveryProblems);
-        history.checkCompleteHistory(cluster.getConfig().scenario() == Scenario.HANDOVERS);
+        history.checkCompleteHistory(cluster.getConfig().scenario().keepsRetryOrder());
         waitForProgress("retention", new RetentionChecker(cluster, history)::findDueDeletions);
 
         cluster.getBrokers().forEach(broker -> broker.shutDownGracefully(NO_RESTART_MS));

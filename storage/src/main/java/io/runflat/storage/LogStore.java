@@ -36,17 +36,6 @@ public interface LogStore {
     boolean hasReserveCapacity(int sizeBytes);
 
     /**
-     * Like {@link #hasReserveCapacity}, for a leader that stays on a degraded disk, where no follower uses the reserve.
-     */
-    boolean hasLeaderReserveCapacity(int sizeBytes);
-
-    /**
-     * Records an append that only {@link #hasLeaderReserveCapacity} allows, so that it does not reduce
-     * {@link #hasCapacity}.
-     */
-    void chargeLeaderReserve();
-
-    /**
      * Like {@link #hasCapacity}, but also on a full disk, whose reserve and pre-written WAL take a bounded amount of
      * data.
      */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * the one last reported durable, except that the committed and start offsets may be lower. Data at or above the
  * committed offset is always in memory.
  */
-public interface PartitionLog {
+public interface PartitionLog extends BatchReader {
     interface Listener {
         /**
          * The durable position or the {@link LogRanges#getContiguousDurableOffset contiguous durable offset} advanced.
@@ -180,27 +180,6 @@ public interface PartitionLog {
      * @throws io.runflat.common.MalformedDataException if {@code lost} is invalid; the log is then unchanged
      */
     void appendLostRange(LostRange lost);
-
-    /**
-     * Passes to {@code sink} whole batches, from the one that contains {@code offset} up to {@code endOffset}
-     * (exclusive, a batch boundary), of at most {@code maxBytes} in total. May stop early where the cached data ends.
-     * Requires {@code startOffset <= offset <= endOffset <= getEndOffset()}, or {@code offset} inside the first batch.
-     *
-     * @param allowOversizedBatch whether the first batch is passed even if it exceeds {@code maxBytes}
-     */
-    ReadStatus read(long offset, long endOffset, int maxBytes, boolean allowOversizedBatch, BatchSink sink);
-
-    /**
-     * Finds the first committed batch that ends above {@code fromOffset} and has a maximum timestamp of at least
-     * {@code timestampMs}.
-     */
-    void findBatchByTimestamp(long timestampMs, long fromOffset, Consumer<BatchLookup> callback);
-
-    /**
-     * Finds the first batch with the highest maximum timestamp among the committed ones that end above
-     * {@code fromOffset}.
-     */
-    void findBatchWithMaxTimestamp(long fromOffset, Consumer<BatchLookup> callback);
 
     LogDamage getDamage();
 

@@ -39,10 +39,11 @@ public final class PartitionControl {
         private final long version;
         private long remainingMs;
 
-        /** Whether the leader was free to defer it. It then ends when the disk recovers. */
+        /** Whether the leader was free to defer it. It then ends when the leader is healthy and complete. */
         private boolean wasDeferrable;
 
-        Handover(long version, boolean isFirst) {
+        Handover(long version, boolean isFirst, boolean isDeferrable) {
+            this.wasDeferrable = isDeferrable;
             this.version = version;
             this.remainingMs = HANDOVER_TIMEOUT_MS + (isFirst ? 0 : HANDOVER_PACING_MS);
         }
@@ -60,11 +61,7 @@ public final class PartitionControl {
         this.state = writer.getState();
         this.policy = new LeadershipPolicy(state);
         this.substitutes = new SubstituteControl(substituteConfig, state, policy, this::writeChange);
-        state.getPartitionIndex()
-                .createSelection()
-                .addMatches(Condition.HAS_HANDOVER)
-                .forEach((partitionId, _) ->
-                        handovers.put(partitionId, new Handover(writer.getWrittenVersion(), handovers.isEmpty())));
+        state.getPartitionIndex().createSelection().addMatches(Condition.HAS_HANDOVER).forEach(this::addHandover);
     }
 
     LeadershipPolicy getPolicy() {
@@ -128,6 +125,7 @@ public final class PartitionControl {
         Handover pending = handovers.get(partitionId);
         if (pending != null
                 && pending.wasDeferrable
+                && change.isComplete(change.getLeader())
                 && policy.getCondition(change, change.getLeader()) == ReplicaCondition.HEALTHY) {
             pending.wasDeferrable = false;
             change.setHandoverTarget(NO_BROKER);
@@ -149,7 +147,7 @@ public final class PartitionControl {
         if (next.handoverTarget() == NO_BROKER) {
             handovers.remove(partitionId);
         } else if (previous.handoverTarget() == NO_BROKER || previous.leader() != next.leader()) {
-            handovers.put(partitionId, new Handover(writer.getWrittenVersion(), handovers.isEmpty()));
+            addHandover(partitionId, next);
         }
         if (next.recovering() && !previous.recovering()) {
             CodeProbes.recordHit("controller.recovery_started");
@@ -261,6 +259,11 @@ public final class PartitionControl {
                 writeChange(partitionId, change);
             }
         }
+    }
+
+    private void addHandover(PartitionId partitionId, PartitionInfo partition) {
+        handovers.put(
+                partitionId, new Handover(writer.getWrittenVersion(), handovers.isEmpty(), isDeferrable(partition)));
     }
 
     private boolean isDeferrable(@Nullable PartitionInfo partition) {

@@ -1,5 +1,7 @@
 package io.runflat.replication.admission;
 
+import io.runflat.storage.BatchReader;
+import io.runflat.storage.WalBypass;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.LogPosition;
@@ -68,6 +70,7 @@ public final class AdmissionRules {
             HandoverBarrier barrier,
             BatchForwarder forwarder,
             BooleanSupplier isLeadershipExpected,
+            BatchReader reader,
             Runnable resumeLater) {
         this.replica = replica;
         this.log = replica.getLog();
@@ -75,7 +78,7 @@ public final class AdmissionRules {
         this.barrier = barrier;
         this.forwarder = forwarder;
         this.isLeadershipExpected = isLeadershipExpected;
-        this.retryRules = new RetryRules(replica, resumeLater);
+        this.retryRules = new RetryRules(replica, reader, resumeLater);
     }
 
     Decision decideBatch(IncomingBatch batch, @Nullable Leader leader, WaitingBatches earlier) {
@@ -204,7 +207,7 @@ public final class AdmissionRules {
             return new Reject(PartitionError.TOO_MANY_PRODUCERS);
         }
         if (!earlier.containsReason(Wait.MEMORY)
-                && hasMemory(batch, leader, earlier)
+                && hasMemory(batch.length)
                 && !log.exceedsUncommittedLimit(batch.length)) {
             return new Append(leader);
         }
@@ -215,25 +218,15 @@ public final class AdmissionRules {
                 && !batch.identity.isIdempotent()
                 && (health == DirectoryHealth.HEALTHY || health == DirectoryHealth.DEGRADED);
         if (canWait(batch, mustKeepOrder ? LONG_WAIT_MS : SHORT_WAIT_MS)) {
-            return batch.identity.isIdempotent() ? Wait.MEMORY : Wait.UNRESERVED_MEMORY;
+            return Wait.MEMORY;
         }
         CodeProbes.recordHit("replication.held_appends_refused");
         return new Reject(PartitionError.STORAGE_ERROR);
     }
 
-    boolean hasUnreservedMemory(IncomingBatch batch, WaitingBatches earlier) {
-        return !earlier.containsReason(Wait.UNRESERVED_MEMORY)
-                && replica.getStore().hasCapacity(batch.length);
-    }
-
-    /**
-     * While the handover is deferred for the order of some producers, idempotent batches may use the memory reserve.
-     */
-    private boolean hasMemory(IncomingBatch batch, Leader leader, WaitingBatches earlier) {
-        return hasUnreservedMemory(batch, earlier)
-                || (leader.isHandoverDeferred()
-                        && batch.identity.isIdempotent()
-                        && replica.getStore().hasLeaderReserveCapacity(batch.length));
+    private boolean hasMemory(int sizeBytes) {
+        WalBypass bypass = log.getBypass();
+        return bypass.isActive() ? bypass.hasCapacity(sizeBytes) : replica.getStore().hasCapacity(sizeBytes);
     }
 
     /**
@@ -307,20 +300,6 @@ public final class AdmissionRules {
             return null;
         }
         return canWait(batch, LONG_WAIT_MS) ? Wait.PREDECESSOR : new Reject(PartitionError.EARLIER_BATCH_REJECTED);
-    }
-
-    /**
-     * Returns whether a client's batch has used three quarters of the time until its rejection or its client's timeout.
-     * The remainder suffices for a handover, which keeps its order.
-     */
-    boolean isNearTimeout(IncomingBatch batch) {
-        if (batch.origin == null) {
-            return false;
-        }
-        // With acks=0 or acks=1, a client may send any timeout.
-        int clientTimeoutMs = batch.origin.clientTimeoutMs();
-        long limitMs = clientTimeoutMs > 0 ? Math.min(LONG_WAIT_MS, clientTimeoutMs) : LONG_WAIT_MS;
-        return replica.getShard().getTimeMs() - batch.arrivalTimeMs >= limitMs * 3 / 4;
     }
 
     private boolean canWait(IncomingBatch batch, long limitMs) {

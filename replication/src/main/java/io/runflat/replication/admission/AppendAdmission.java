@@ -1,5 +1,6 @@
 package io.runflat.replication.admission;
 
+import io.runflat.storage.BatchReader;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
@@ -46,6 +47,7 @@ public final class AppendAdmission {
 
     public AppendAdmission(
             ReplicaState replica,
+            BatchReader reader,
             BatchForwarder forwarder,
             Supplier<@Nullable Leader> findLeader,
             BooleanSupplier isLeadershipExpected) {
@@ -56,7 +58,7 @@ public final class AppendAdmission {
         CoalescedTask resumeTask = new CoalescedTask(replica.getShard().getLoop(), this::decideWaitingBatches);
         this.barrier = new HandoverBarrier(replica, forwarder.getClients(), resumeTask::requestRun);
         this.rules = new AdmissionRules(
-                replica, directBatches, barrier, forwarder, isLeadershipExpected, resumeTask::requestRun);
+                replica, directBatches, barrier, forwarder, isLeadershipExpected, reader, resumeTask::requestRun);
         this.tickTask = replica.getShard().getTicker().createTask(() -> {
             decideWaitingBatches();
             return directBatches.removeExpired() || !waiting.isEmpty();
@@ -150,10 +152,8 @@ public final class AppendAdmission {
         }
         switch (rules.decideBatch(batch, leader, waiting)) {
             case Wait reason -> {
-                if (leader != null && reason == Wait.UNRESERVED_MEMORY && rules.isNearTimeout(batch)) {
-                    leader.endHandoverDeferral();
-                }
-                return holdBatch(batch, reason);
+                boolean isBypassStarted = reason == Wait.MEMORY && leader != null && leader.startWalBypass();
+                return isBypassStarted ? admitBatch(batch) : holdBatch(batch, reason);
             }
             case Reject(PartitionError error) ->
                 batch.rejectBatch(error, leader == null ? RejectionHistory.NO_EPOCH : leader.getEpoch());
@@ -175,11 +175,6 @@ public final class AppendAdmission {
     }
 
     private void appendBatch(IncomingBatch batch, Leader leader) {
-        if (leader.isHandoverDeferred()
-                && batch.identity.isIdempotent()
-                && !rules.hasUnreservedMemory(batch, waiting)) {
-            replica.getStore().chargeLeaderReserve();
-        }
         long logAppendTimeMs = Decision.NO_TIMESTAMP;
         if (batch.origin != null && replica.getTopic().config().logAppendTime()) {
             logAppendTimeMs = replica.getShard().getLoop().getClock().getWallClockMs();

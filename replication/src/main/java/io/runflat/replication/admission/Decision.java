@@ -31,8 +31,6 @@ sealed interface Decision {
         ELECTION,
         /** For memory. All later batches of the partition wait too, so that small ones cannot starve a large one. */
         MEMORY,
-        /** Like {@link #MEMORY}, for a batch without a producer ID. Batches that use the memory reserve pass it. */
-        UNRESERVED_MEMORY,
         /** For earlier batches of the same client that another broker may be forwarding. */
         FORWARDED_BATCHES,
         /** For the stored batch with the same sequences to be read. */

@@ -1,5 +1,6 @@
 package io.runflat.replication.admission;
 
+import io.runflat.storage.BatchReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.RecordBatches;
@@ -45,6 +46,7 @@ final class ExpiredBatchSearch {
 
     final int leaderEpoch;
     private final PartitionLog log;
+    private final BatchReader reader;
     private final long endOffset;
     private long scanOffset;
     private long readBytes;
@@ -55,8 +57,9 @@ final class ExpiredBatchSearch {
     private long baseOffset;
     private long logAppendTimeMs;
 
-    ExpiredBatchSearch(PartitionLog log, int leaderEpoch, long endOffset) {
+    ExpiredBatchSearch(PartitionLog log, BatchReader reader, int leaderEpoch, long endOffset) {
         this.log = log;
+        this.reader = reader;
         this.leaderEpoch = leaderEpoch;
         this.endOffset = endOffset;
     }
@@ -74,7 +77,7 @@ final class ExpiredBatchSearch {
                 RecordBatches.getBaseTimestamp(batch.source, batch.index),
                 RecordBatches.getMaxTimestamp(batch.source, batch.index));
         lookupPending = true;
-        log.findBatchByTimestamp(timestampMs - (hasLogAppendTime ? CLOCK_SKEW_MS : 0), 0, lookup -> {
+        reader.findBatchByTimestamp(timestampMs - (hasLogAppendTime ? CLOCK_SKEW_MS : 0), 0, lookup -> {
             scanOffset = switch (lookup) {
                 case BatchLookup.Found(byte[] found) -> RecordBatches.getBaseOffset(Unpooled.wrappedBuffer(found), 0);
                 case BatchLookup.NotFound _ -> endOffset;
@@ -125,7 +128,7 @@ final class ExpiredBatchSearch {
                 return Status.READING;
             }
             long previousBytes = readBytes;
-            ReadStatus readStatus = log.read(
+            ReadStatus readStatus = reader.read(
                     scanOffset, log.getEndOffset(), StoredBatchSearch.READ_BYTES, true, (source, index, length, _) -> {
                         readBytes += length;
                         for (int position = index; position < index + length; ) {

@@ -1,5 +1,6 @@
 package io.runflat.replication.admission;
 
+import io.runflat.storage.BatchReader;
 import io.runflat.common.CodeProbes;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.BatchIdentity;
@@ -25,12 +26,14 @@ final class RetryRules {
 
     private final ReplicaState replica;
     private final PartitionLog log;
+    private final BatchReader reader;
     private final Runnable resumeLater;
 
     /** The searches that have outlasted their requests. The next attempt continues them. */
     private final SequencedMap<BatchIdentity, ExpiredBatchSearch> suspendedSearches = new LinkedHashMap<>(0);
 
-    RetryRules(ReplicaState replica, Runnable resumeLater) {
+    RetryRules(ReplicaState replica, BatchReader reader, Runnable resumeLater) {
+        this.reader = reader;
         this.replica = replica;
         this.log = replica.getLog();
         this.resumeLater = resumeLater;
@@ -48,7 +51,7 @@ final class RetryRules {
         StoredBatchSearch search = batch.search;
         if (search == null || search.leaderEpoch != leader.getEpoch()) {
             long knownOffset = isRemembered ? classification : StoredBatchSearch.UNKNOWN_OFFSET;
-            search = new StoredBatchSearch(log, batch, knownOffset, leader.getEpoch());
+            search = new StoredBatchSearch(log, reader, batch, knownOffset, leader.getEpoch());
             batch.search = search;
         }
         // One search of each kind at a time bounds the partition's reads.
@@ -103,7 +106,7 @@ final class RetryRules {
         ExpiredBatchSearch search =
                 batch.expiredSearch != null ? batch.expiredSearch : suspendedSearches.remove(batch.identity);
         if (search == null || search.leaderEpoch != leader.getEpoch()) {
-            search = new ExpiredBatchSearch(log, leader.getEpoch(), endOffset);
+            search = new ExpiredBatchSearch(log, reader, leader.getEpoch(), endOffset);
             search.skipOlderBatches(batch, replica.getTopic().config().logAppendTime(), resumeLater);
         }
         batch.expiredSearch = search;

@@ -1,5 +1,6 @@
 package io.runflat.replication.admission;
 
+import io.runflat.storage.BatchReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.runflat.common.BatchSink;
@@ -39,6 +40,7 @@ final class StoredBatchSearch implements BatchSink {
 
     final int leaderEpoch;
     private final PartitionLog log;
+    private final BatchReader reader;
     private final IncomingBatch batch;
     private final boolean isOffsetKnown;
 
@@ -55,8 +57,9 @@ final class StoredBatchSearch implements BatchSink {
     private long logAppendTimeMs = Decision.NO_TIMESTAMP;
 
     /** {@code knownOffset} is the stored batch's base offset, or {@link #UNKNOWN_OFFSET}. */
-    StoredBatchSearch(PartitionLog log, IncomingBatch batch, long knownOffset, int leaderEpoch) {
+    StoredBatchSearch(PartitionLog log, BatchReader reader, IncomingBatch batch, long knownOffset, int leaderEpoch) {
         this.log = log;
+        this.reader = reader;
         this.batch = batch;
         this.leaderEpoch = leaderEpoch;
         this.isOffsetKnown = knownOffset != UNKNOWN_OFFSET;
@@ -86,7 +89,7 @@ final class StoredBatchSearch implements BatchSink {
                 step = Math.min(2 * step, highOffset);
             }
             long previousBytes = readBytes;
-            ReadStatus readStatus = log.read(scanOffset, log.getEndOffset(), READ_BYTES, true, this);
+            ReadStatus readStatus = reader.read(scanOffset, log.getEndOffset(), READ_BYTES, true, this);
             if (readStatus == ReadStatus.LOST) {
                 status = Status.NOT_FOUND;
             } else if (readBytes == previousBytes) {

@@ -11,11 +11,14 @@ import io.runflat.replication.state.ShardContext;
  * Times one leader's response to the controller's request for a handover.
  *
  * <p>The commit rule hides a slow disk of the leader, whereas a move can reorder the batches of a producer without
- * idempotence. So a handover for a degraded disk is deferred while such a producer is connected, until staying would
- * make its batches fail.
+ * idempotence. So a handover for a degraded disk, or for the absent ranges that it has left, is deferred while such a
+ * producer is connected.
  */
 final class Handover {
-    /** A disk that prevents every commit for this long counts as failed. Below the clients' request timeouts. */
+    /**
+     * A disk that prevents every commit for this long counts as failed. That needs too few followers for a bypass, and
+     * only a move lets a substitute take the leader's slot. Below the clients' request timeouts.
+     */
     private static final long MAX_BLOCKED_MS = 15_000;
 
     /**
@@ -25,13 +28,15 @@ final class Handover {
 
     private final ReplicaState replica;
     private final ShardContext shard;
+    private final WalBypassPolicy bypassPolicy;
     private int target = PartitionInfo.NO_BROKER;
     private boolean deferred;
     private long drainStartMs;
     private long lastProgressMs;
     private long lastCommittedOffset;
 
-    Handover(ReplicaState replica) {
+    Handover(ReplicaState replica, WalBypassPolicy bypassPolicy) {
+        this.bypassPolicy = bypassPolicy;
         this.replica = replica;
         this.shard = replica.getShard();
     }
@@ -46,8 +51,7 @@ final class Handover {
             deferred = false;
         } else if (isNewRequest || deferred) {
             boolean isBlocked = hasUncommittedAppends
-                    || !replica.getStore()
-                            .hasCapacity(replica.getTopic().config().maxMessageBytes());
+                    || !bypassPolicy.canStoreBatch(replica.getTopic().config().maxMessageBytes());
             boolean hasProgress = !isBlocked || replica.getLog().getCommittedOffset() != lastCommittedOffset;
             if (isNewRequest || hasProgress) {
                 lastProgressMs = nowMs;
@@ -65,21 +69,9 @@ final class Handover {
         }
     }
 
-    /** Starts a deferred handover without the pacer's delay. */
-    void endDeferral() {
-        if (deferred) {
-            deferred = false;
-            drainStartMs = shard.getTimeMs();
-        }
-    }
-
     /** Returns whether a handover is requested and not deferred. */
     boolean isStarted() {
         return target != PartitionInfo.NO_BROKER && !deferred;
-    }
-
-    boolean isDeferred() {
-        return deferred;
     }
 
     boolean isDraining() {

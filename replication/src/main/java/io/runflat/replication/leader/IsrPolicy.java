@@ -49,6 +49,18 @@ final class IsrPolicy {
         return availableCount >= info.minInsyncReplicas();
     }
 
+    /** Returns whether enough followers have healthy disks to commit while the leader stores nothing. */
+    boolean canCommitWithoutLeader() {
+        PartitionInfo info = replica.getInfo();
+        int followerCount = 0;
+        for (ReplicaProgress member : replicaSet.getReplicas()) {
+            if (member.inIsr && !isSelf(member) && isAvailable(member, info) && !hasDegradedDirectory(member)) {
+                followerCount++;
+            }
+        }
+        return followerCount >= info.getRequiredCopyCount();
+    }
+
     /**
      * Removes the lagging members if {@code min.insync.replicas} remain. Otherwise it removes only those that need a
      * skip, since they can neither commit nor skip as members.

@@ -44,6 +44,7 @@ public final class Leader implements OutboundStream.Listener {
     private final PendingAppends pendingAppends;
     private final LogStartTracker logStart;
     private final ExpiryConfirmation expiry;
+    private final WalBypassPolicy bypassPolicy;
     private final Handover handover;
     private final HighWatermarkLease lease;
     private final long startTimeMs;
@@ -74,12 +75,13 @@ public final class Leader implements OutboundStream.Listener {
         this.isrPolicy = new IsrPolicy(replica, replicaSet, proposer, logStart);
         this.streams = new FollowerStreams(this, replica, replicaSet, senders);
         this.pendingAppends = new PendingAppends(shard);
-        this.handover = new Handover(replica);
         this.lease = new HighWatermarkLease(replica, replicaSet, this::onEarlierLeasesEnded);
         this.startTimeMs = shard.getTimeMs();
         this.tickTask = shard.getTicker().createTask(this::onTick);
         replicaSet.applyInfo(replica.getInfo(), shard.getTimeMs());
         this.self = Objects.requireNonNull(replicaSet.findReplica(shard.getBrokerId()), "The leader is not a replica");
+        this.bypassPolicy = new WalBypassPolicy(replica, self, isrPolicy, proposer);
+        this.handover = new Handover(replica, bypassPolicy);
         // The time distinguishes two copies of one directory.
         log.appendEpochMarker(
                 epoch,
@@ -145,14 +147,13 @@ public final class Leader implements OutboundStream.Listener {
         return handover.isDraining();
     }
 
-    /** Returns whether this leader stays although its disk is degraded. */
-    public boolean isHandoverDeferred() {
-        return handover.isDeferred();
-    }
-
-    /** Called when a batch for whose order the leader stays would soon time out. */
-    public void endHandoverDeferral() {
-        handover.endDeferral();
+    /** Called when a batch has no memory. Returns whether this call has started a bypass of the WAL. */
+    public boolean startWalBypass() {
+        boolean isStarted = bypassPolicy.startIfPossible();
+        if (isStarted) {
+            tickTask.activate();
+        }
+        return isStarted;
     }
 
     /** See {@link ReplicationSender.StreamSource}. */
@@ -288,7 +289,7 @@ public final class Leader implements OutboundStream.Listener {
 
     public void onDurableAdvanced() {
         self.durableOffset = log.getDurableEpoch() == epoch ? log.getDurableOffset() : BEFORE_MARKER;
-        if (!self.complete && replica.isComplete()) {
+        if (!self.complete && !log.getBypass().isActive() && replica.isComplete()) {
             self.complete = true;
             tickTask.activate();
         }
@@ -354,6 +355,7 @@ public final class Leader implements OutboundStream.Listener {
         proposer.settleProposal();
         handoverProposed = false;
         replicaSet.applyInfo(info, shard.getTimeMs()).forEach(streams::closeStream);
+        bypassPolicy.updateState();
         handover.updateState(!pendingAppends.isEmpty());
         onBrokersChanged();
         advanceHighWatermark();
@@ -368,6 +370,7 @@ public final class Leader implements OutboundStream.Listener {
 
     public void resign() {
         resigned = true;
+        log.getBypass().endBypass();
         proposer.settleProposal();
         replicaSet.getReplicas().forEach(streams::closeStream);
         pendingAppends.failAll(PartitionError.NOT_LEADER_OR_FOLLOWER);
@@ -456,6 +459,7 @@ public final class Leader implements OutboundStream.Listener {
 
         PartitionInfo info = replica.getInfo();
         isrPolicy.proposeRemovals();
+        boolean isBypassing = bypassPolicy.updateState();
         handover.updateState(!pendingAppends.isEmpty());
         proposeHandover();
         if (info.isr().size() < info.replicas().size()) {
@@ -466,6 +470,7 @@ public final class Leader implements OutboundStream.Listener {
         return followersBusy
                 || confirmationPending
                 || completionPending
+                || isBypassing
                 || handover.needsTick()
                 || !pendingAppends.isEmpty()
                 || logStart.hasPendingChanges();

@@ -37,10 +37,10 @@ final class BackfillPlan implements FetchPlan {
         return !log.getRanges().isComplete() && replica.shouldBackfill();
     }
 
-    /** Backfill leaves the last free space to the producers. */
+    /** Backfill leaves the last free space to the producers. During a bypass, it would follow each dropped chunk. */
     @Override
     public boolean isPaused() {
-        return !replica.shouldBackfill() || !replica.getDirectory().hasSpareSpace();
+        return !replica.shouldBackfill() || !replica.getDirectory().hasSpareSpace() || log.getBypass().isActive();
     }
 
     @Override

@@ -59,7 +59,7 @@ public final class PeerBatchReader {
             Iterator<BrokerInfo> remainingPeers, OffsetRange range, Consumer<@Nullable Result> callback) {
         while (!closed && remainingPeers.hasNext()) {
             BrokerInfo peer = remainingPeers.next();
-            if (peers.isRunning(peer) && replica.isPeerAdmitted(peer.id()) && peers.hasSameHistory(peer.id())) {
+            if (peers.canServeClients(peer)) {
                 RangeRequest request = new RangeRequest(
                         replica.getId(), range.startOffset(), range.endOffset(), RangeRequest.NO_ANCHOR, purpose);
                 peers.sendRequest(peer, request, response -> {

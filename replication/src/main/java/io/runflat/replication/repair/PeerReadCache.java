@@ -63,7 +63,7 @@ public final class PeerReadCache {
 
     /**
      * Returns false if {@code offset} is not cached. The other parameters are those of
-     * {@link io.runflat.storage.PartitionLog#read}.
+     * {@link io.runflat.storage.BatchReader#read}.
      */
     public boolean readBatches(
             ReplicaState replica,

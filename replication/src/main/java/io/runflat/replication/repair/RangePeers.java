@@ -88,6 +88,11 @@ final class RangePeers {
         return findCommonPrefixEnd(peerId) == Long.MAX_VALUE;
     }
 
+    /** Returns whether the peer's committed batches may be passed on without a copy in this log. */
+    boolean canServeClients(BrokerInfo peer) {
+        return isRunning(peer) && replica.isPeerAdmitted(peer.id()) && hasSameHistory(peer.id());
+    }
+
     /** Returns whether the metadata says that the peer may not answer, although it is not fenced. */
     private boolean isImpaired(int peerId) {
         ReplicaCondition condition = getCondition(peerId);

@@ -1,5 +1,6 @@
 package io.runflat.replication.shard;
 
+import io.runflat.replication.repair.ReplicaReader;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.BatchSink;
 import io.runflat.common.DirectoryId;
@@ -43,7 +44,7 @@ final class Replica implements Partition, PartitionLog.Listener {
     private final ReplicationSenders senders;
     private final AppendAdmission admission;
     private final RangeFetcher rangeFetcher;
-    private final PeerReadCache peerReads;
+    private final ReplicaReader reader;
     private final long openTimeNanos;
 
     private @Nullable Leader leader;
@@ -65,9 +66,9 @@ final class Replica implements Partition, PartitionLog.Listener {
         this.proposals = proposals;
         this.receivers = receivers;
         this.senders = senders;
-        this.peerReads = peerReads;
-        this.admission = new AppendAdmission(state, forwarder, this::findLeader, this::isLeadershipExpected);
         this.rangeFetcher = new RangeFetcher(state, repairs);
+        this.reader = new ReplicaReader(state, rangeFetcher, peerReads, repairs);
+        this.admission = new AppendAdmission(state, reader, forwarder, this::findLeader, this::isLeadershipExpected);
         log.setListener(this);
         log.setExpiryListener(this::onRecordsExpired);
         applyConfig();
@@ -218,6 +219,13 @@ final class Replica implements Partition, PartitionLog.Listener {
     @Override
     public void onLostRangeAdded() {
         rangeFetcher.requestRepair();
+    }
+
+    @Override
+    public void onBypassEnded() {
+        // A leader that has dropped nothing is complete again.
+        onDurableAdvanced();
+        rangeFetcher.requestBackfill();
     }
 
     @Override
@@ -406,17 +414,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         if (offset >= endOffset) {
             return ReadStatus.OK;
         }
-        if (leader != null && peerReads.readBatches(state, offset, endOffset, maxBytes, allowOversizedBatch, sink)) {
-            return ReadStatus.OK;
-        }
-        ReadStatus status = log.read(offset, endOffset, maxBytes, allowOversizedBatch, sink);
-        if (status == ReadStatus.PENDING && leader != null && leader.isHandoverDeferred()) {
-            peerReads.requestOffset(state, offset);
-        } else if (status == ReadStatus.ABSENT) {
-            rangeFetcher.fetchForReader(offset);
-            return ReadStatus.PENDING;
-        }
-        return status;
+        return reader.read(offset, endOffset, maxBytes, allowOversizedBatch, sink);
     }
 
     @Override
@@ -429,7 +427,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         if (closed) {
             callback.accept(new BatchLookup.Failed());
         } else {
-            log.findBatchByTimestamp(timestampMs, fromOffset, callback);
+            reader.findBatchByTimestamp(timestampMs, fromOffset, callback);
         }
     }
 
@@ -438,7 +436,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         if (closed) {
             callback.accept(new BatchLookup.Failed());
         } else {
-            log.findBatchWithMaxTimestamp(fromOffset, callback);
+            reader.findBatchWithMaxTimestamp(fromOffset, callback);
         }
     }
 

@@ -1,5 +1,7 @@
 package io.runflat.replication.shard;
 
+import io.runflat.replication.protocol.LookupRequest;
+import io.runflat.replication.repair.LookupService;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
@@ -120,6 +122,8 @@ final class ReplicaShard implements Shard {
                 RangeRequest.getServiceName(index),
                 loop,
                 connection -> new RangeService(context, connection, this::findLog, repairServices));
+        transport.registerService(
+                LookupRequest.getServiceName(index), loop, connection -> new LookupService(connection, this::findState));
     }
 
     /** Thread-safe. */
@@ -330,9 +334,14 @@ final class ReplicaShard implements Shard {
         return replica == null ? null : replica.getAdmission();
     }
 
-    private @Nullable PartitionLog findLog(PartitionId partitionId) {
+    private @Nullable ReplicaState findState(PartitionId partitionId) {
         Replica replica = replicas.get(partitionId);
-        return replica == null ? null : replica.getState().getLog();
+        return replica == null ? null : replica.getState();
+    }
+
+    private @Nullable PartitionLog findLog(PartitionId partitionId) {
+        ReplicaState state = findState(partitionId);
+        return state == null ? null : state.getLog();
     }
 
     @Override

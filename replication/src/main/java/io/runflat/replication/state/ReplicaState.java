@@ -79,6 +79,13 @@ public final class ReplicaState {
                 : broker.directories().stream().anyMatch(candidate -> candidate.health() == DirectoryHealth.FULL);
     }
 
+    /** The metadata shows a change of the health later than the directory does. */
+    public boolean hasDegradedDirectory() {
+        BrokerInfo broker = shard.findBroker(shard.getBrokerId());
+        return directory.getHealth() == DirectoryHealth.DEGRADED
+                || (broker != null && broker.getDirectoryHealth(directory.getId()) == DirectoryHealth.DEGRADED);
+    }
+
     public DataDirectory getDirectory() {
         return directory;
     }

@@ -16,6 +16,13 @@ public enum Scenario {
     RETENTION_CHANGES(2),
     /** One slow disk or planned leader change at a time. Producers without idempotence keep their order. */
     HANDOVERS(2),
+    /**
+     * One disk stalls or is throttled for 16 to 36 s, under a load that outlasts its memory. No leader moves, no
+     * client waits 5 s, and all producers keep their order.
+     */
+    SLOW_DISK(1),
+    /** Like {@link #MIXED}, with the load of {@link #SLOW_DISK} and one disk that is slow throughout. */
+    SLOW_DISK_FAULTS(1),
     /** One broker is cut off from the controllers only. No client waits for more than 5 s. */
     CONTROLLER_ISOLATION(1),
     /** The network of one broker is slow, or that of all. Only an outlier is demoted, within 5 s. */
@@ -48,6 +55,15 @@ public enum Scenario {
 
     /** Such a run has one fault at a time, starting from a healthy cluster, and its clients have default timeouts. */
     public boolean hasSingleFaults() {
-        return this == HANDOVERS || this == CONTROLLER_ISOLATION || this == SLOW_NETWORK;
+        return this == HANDOVERS || this == CONTROLLER_ISOLATION || this == SLOW_NETWORK || this == SLOW_DISK;
+    }
+
+    public boolean hasLastingSlowDisk() {
+        return this == SLOW_DISK || this == SLOW_DISK_FAULTS;
+    }
+
+    /** Returns whether producers without idempotence keep their order through their retries. */
+    public boolean keepsRetryOrder() {
+        return this == HANDOVERS || this == SLOW_DISK;
     }
 }

@@ -68,6 +68,9 @@ public final class SimulatedFaultInjector {
         if (random.nextBoolean()) {
             storageFaults.varyDiskSpeeds();
         }
+        if (cluster.getConfig().scenario() == Scenario.SLOW_DISK_FAULTS) {
+            storageFaults.impairDiskUntilEnd();
+        }
         if (cluster.getConfig().faultTypes().contains(FaultType.JOIN_INTERRUPTION)) {
             JoinStepWatcher watcher = new JoinStepWatcher(cluster, this::followJoinStep);
             watcher.pollState();

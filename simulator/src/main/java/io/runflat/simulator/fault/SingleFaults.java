@@ -1,5 +1,6 @@
 package io.runflat.simulator.fault;
 
+import io.runflat.simulator.check.StableLeaderChecker;
 import io.runflat.common.CodeProbes;
 import io.runflat.simulator.check.ConvergenceChecker;
 import io.runflat.simulator.check.DemotionChecker;
@@ -22,6 +23,9 @@ final class SingleFaults {
     private static final int MAX_GAP_MS = 1_500;
     /** The controller demotes no broker that is younger. */
     private static final int WARM_UP_MS = 10_000;
+
+    /** Every producer has written to every partition by then. */
+    private static final int PRODUCER_WARM_UP_MS = 4_000;
 
     private final SimulatedCluster cluster;
     private final AdminClient admin;
@@ -46,6 +50,11 @@ final class SingleFaults {
         if (cluster.getConfig().scenario() == Scenario.SLOW_NETWORK) {
             DemotionChecker checker = new DemotionChecker(cluster);
             cluster.getScheduler().scheduleMs(WARM_UP_MS + random.nextInt(MAX_GAP_MS), () -> slowDownNetwork(checker));
+        } else if (cluster.getConfig().scenario() == Scenario.SLOW_DISK) {
+            cluster.getScheduler().scheduleMs(PRODUCER_WARM_UP_MS, () -> {
+                cluster.addImageListener(new StableLeaderChecker(cluster)::checkImage);
+                new StorageFaults(cluster, timer).impairDiskUntilEnd();
+            });
         } else {
             scheduleNextFault();
         }

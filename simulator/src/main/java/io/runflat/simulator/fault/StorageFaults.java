@@ -44,6 +44,19 @@ final class StorageFaults {
         timer.scheduleEnd(() -> disk.setExtraLatencyMs(0));
     }
 
+    /** Stalls or throttles one disk until the faults end. A restart does not repair it. */
+    void impairDiskUntilEnd() {
+        SimulatedDisk disk = pickDisk();
+        boolean isStalled = random.nextBoolean();
+        LOG.info("{} {} until the faults end", isStalled ? "Stalling" : "Throttling", disk);
+        disk.setStalled(isStalled);
+        disk.setExtraLatencyMs(isStalled ? 0 : Randomness.drawLogUniform(random, 300, 3_000));
+        timer.runAtEndOfFaults(() -> {
+            disk.setStalled(false);
+            disk.setExtraLatencyMs(0);
+        });
+    }
+
     /** Keeps durable positions behind received ones for the whole fault phase, without making a directory degraded. */
     void varyDiskSpeeds() {
         for (SimulatedBroker broker : cluster.getBrokers()) {

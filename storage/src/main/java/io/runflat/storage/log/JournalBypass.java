@@ -1,5 +1,6 @@
 package io.runflat.storage.log;
 
+import io.runflat.storage.memory.MemoryBudget;
 import io.runflat.common.CodeProbes;
 import io.runflat.storage.LogConfig;
 import io.runflat.storage.OffsetRange;
@@ -62,9 +63,10 @@ final class JournalBypass implements WalBypass {
     @Override
     public boolean hasCapacity(int sizeBytes) {
         DirectoryIoStatus status = shard.services.context().status();
+        MemoryBudget budget = shard.memory.getBudget();
         return !status.isFull()
                 && !status.isStopped()
-                && shard.memory.getBudget().hasReserveCapacity(sizeBytes);
+                && budget.hasReserveCapacity(budget.limitRequiredBytes(sizeBytes));
     }
 
     @Override

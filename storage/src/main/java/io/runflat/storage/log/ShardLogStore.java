@@ -127,16 +127,6 @@ public final class ShardLogStore implements LogStore {
     }
 
     @Override
-    public boolean hasLeaderReserveCapacity(int sizeBytes) {
-        return !status.isFull() && !status.isStopped() && memory.getBudget().hasReserveCapacity(sizeBytes);
-    }
-
-    @Override
-    public void chargeLeaderReserve() {
-        memory.getBudget().chargeLeaderReserve();
-    }
-
-    @Override
     public boolean hasCatchUpCapacity(int sizeBytes) {
         return hasCapacity(sizeBytes) && isBacklogBelow(config.memory().getPinnedLimitBytes() / 2);
     }

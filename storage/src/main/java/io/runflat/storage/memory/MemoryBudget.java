@@ -12,12 +12,6 @@ public final class MemoryBudget {
     private final int shardCount;
     private final AtomicLong pinnedBytes = new AtomicLong();
 
-    /**
-     * The part of {@link #pinnedBytes} that leaders have taken from the reserve, and that {@link #hasCapacity}
-     * excludes.
-     */
-    private final AtomicLong leaderReserveBytes = new AtomicLong();
-
     public MemoryBudget(StorageConfig.Memory config, ByteBufAllocator allocator, int shardCount) {
         this.config = config;
         this.allocator = allocator;
@@ -37,22 +31,17 @@ public final class MemoryBudget {
     }
 
     /** A batch above half of the limit needs only that half to be free, so no batch is rejected forever. */
+    public int limitRequiredBytes(int sizeBytes) {
+        return (int) Math.min(sizeBytes, config.getPinnedLimitBytes() / 2);
+    }
+
     public boolean hasCapacity(int sizeBytes) {
-        long limitBytes = config.getPinnedLimitBytes();
-        return pinnedBytes.get() - leaderReserveBytes.get() + Math.min(sizeBytes, limitBytes / 2) <= limitBytes;
+        return pinnedBytes.get() + limitRequiredBytes(sizeBytes) <= config.getPinnedLimitBytes();
     }
 
     /** The reserve displaces the tail cache and exceeds the budget by at most a quarter. */
     public boolean hasReserveCapacity(int sizeBytes) {
         return pinnedBytes.get() + sizeBytes <= config.budgetBytes() / 4 * 5;
-    }
-
-    /**
-     * Attributes the memory above the pinned limit to the leaders' reserve. Half of the memory that is released later
-     * repays it, so the other appends continue at half of the disk's rate.
-     */
-    public void chargeLeaderReserve() {
-        leaderReserveBytes.accumulateAndGet(pinnedBytes.get() - config.getPinnedLimitBytes(), Math::max);
     }
 
     public Chunk allocateChunk(int minCapacityBytes, long baseOffset) {
@@ -67,9 +56,6 @@ public final class MemoryBudget {
     }
 
     void addPinnedBytes(long byteCount) {
-        if (byteCount < 0 && leaderReserveBytes.get() > 0) {
-            leaderReserveBytes.updateAndGet(reserveBytes -> Math.max(reserveBytes + byteCount / 2, 0));
-        }
         pinnedBytes.addAndGet(byteCount);
     }
 
