@@ -141,7 +141,8 @@ class SubstitutePolicyTest extends SubstituteFixture {
         cluster.crashBroker(3);
         changeIsr(List.of(1, 2, 4), List.of(1, 2));
         assertThat(getPartition().handoverTarget()).isEqualTo(4);
-        assertThat(sendProposal(Action.COMPLETE_HANDOVER, getPartition().isr(), null)).isEqualTo(ControllerError.NONE);
+        assertThat(sendProposal(Action.COMPLETE_HANDOVER, getPartition().isr(), null))
+                .isEqualTo(ControllerError.NONE);
         assertThat(getPartition().leader()).isEqualTo(4);
         changeIsr(List.of(1, 2, 4), List.of());
         cluster.restartBroker(3);

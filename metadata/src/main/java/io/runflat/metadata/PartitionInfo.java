@@ -393,8 +393,9 @@ public record PartitionInfo(
     }
 
     /**
-     * Returns whether only the leader's degraded disk calls for a handover, or the absent ranges that such a disk leaves. The leader then chooses its time, because a
-     * move can reorder the batches of producers without idempotence.
+     * Returns whether only the leader's degraded disk calls for a handover, or the absent ranges that such a disk
+     * leaves. The leader then chooses its time, because a move can reorder the batches of producers without
+     * idempotence.
      */
     public boolean isHandoverDeferrable(BrokerInfo leaderInfo) {
         ReplicaCondition condition = ReplicaCondition.evaluateReplica(leaderInfo, getDirectoryId(leader));

@@ -2,12 +2,11 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.runflat.storage.BatchLookup;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.RecordBatches;
 import io.runflat.control.protocol.AlterPartitionsRequest.Action;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.storage.BatchLookup;
 import io.runflat.storage.ReadStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A leader with a stalled disk defers its handover for a producer without idempotence, and other clients wait for that

@@ -2,16 +2,16 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.storage.TimestampQuery;
-import io.runflat.replication.protocol.LookupRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.LogPosition;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.FollowerMessages;
+import io.runflat.replication.protocol.LookupRequest;
 import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.replication.protocol.Subscription;
+import io.runflat.storage.TimestampQuery;
 import io.runflat.testkit.fuzz.FuzzMessage;
 import io.runflat.testkit.fuzz.FuzzTest;
 import io.runflat.testkit.fuzz.RawPeer;
@@ -36,8 +36,10 @@ class LeaderFuzzTest extends FuzzTest {
         ByteBuf lookup = Unpooled.buffer();
         new LookupRequest(TestCluster.PARTITION_ID, new TimestampQuery.AtLeast(0, 1), 3).writeTo(lookup);
         return Stream.concat(
-                        inputs, Stream.of(FuzzMessage.encodeInput(new FuzzMessage(2, ByteBufUtil.getBytes(repair))),
-                        FuzzMessage.encodeInput(new FuzzMessage(3, ByteBufUtil.getBytes(lookup)))))
+                        inputs,
+                        Stream.of(
+                                FuzzMessage.encodeInput(new FuzzMessage(2, ByteBufUtil.getBytes(repair))),
+                                FuzzMessage.encodeInput(new FuzzMessage(3, ByteBufUtil.getBytes(lookup)))))
                 .toList();
     }
 

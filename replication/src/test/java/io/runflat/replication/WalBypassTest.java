@@ -243,8 +243,8 @@ class WalBypassTest {
     private void commitBatches(int batchCount) {
         for (int count = 0; count < batchCount; count++) {
             long startMs = cluster.scheduler.getNowMs();
-            TestBroker.AppendResult result =
-                    cluster.waitForResult(leader.appendFromClient(leader.getLog().getEndOffset(), CONNECTION_ID));
+            TestBroker.AppendResult result = cluster.waitForResult(
+                    leader.appendFromClient(leader.getLog().getEndOffset(), CONNECTION_ID));
             assertThat(result.error).isEqualTo(PartitionError.NONE);
             assertThat(cluster.scheduler.getNowMs() - startMs).isLessThan(200);
         }

@@ -1,11 +1,9 @@
 package io.runflat.storage;
 
 import io.netty.buffer.ByteBuf;
-import io.runflat.common.BatchSink;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -61,7 +61,10 @@ public final class PartitionControl {
         this.state = writer.getState();
         this.policy = new LeadershipPolicy(state);
         this.substitutes = new SubstituteControl(substituteConfig, state, policy, this::writeChange);
-        state.getPartitionIndex().createSelection().addMatches(Condition.HAS_HANDOVER).forEach(this::addHandover);
+        state.getPartitionIndex()
+                .createSelection()
+                .addMatches(Condition.HAS_HANDOVER)
+                .forEach(this::addHandover);
     }
 
     LeadershipPolicy getPolicy() {

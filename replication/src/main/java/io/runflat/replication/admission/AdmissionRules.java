@@ -1,7 +1,5 @@
 package io.runflat.replication.admission;
 
-import io.runflat.storage.BatchReader;
-import io.runflat.storage.WalBypass;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.LogPosition;
@@ -18,8 +16,10 @@ import io.runflat.replication.admission.Decision.Wait;
 import io.runflat.replication.leader.Leader;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.Ticker;
+import io.runflat.storage.BatchReader;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ProducerHistory;
+import io.runflat.storage.WalBypass;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -226,7 +226,9 @@ public final class AdmissionRules {
 
     private boolean hasMemory(int sizeBytes) {
         WalBypass bypass = log.getBypass();
-        return bypass.isActive() ? bypass.hasCapacity(sizeBytes) : replica.getStore().hasCapacity(sizeBytes);
+        return bypass.isActive()
+                ? bypass.hasCapacity(sizeBytes)
+                : replica.getStore().hasCapacity(sizeBytes);
     }
 
     /**

@@ -1,6 +1,5 @@
 package io.runflat.replication.admission;
 
-import io.runflat.storage.BatchReader;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
@@ -18,6 +17,7 @@ import io.runflat.replication.leader.Leader;
 import io.runflat.replication.state.CoalescedTask;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.Ticker;
+import io.runflat.storage.BatchReader;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BooleanSupplier;

@@ -1,12 +1,12 @@
 package io.runflat.replication.admission;
 
-import io.runflat.storage.BatchReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.RecordBatches;
 import io.runflat.replication.BatchIdentity;
 import io.runflat.replication.admission.StoredBatchSearch.Status;
 import io.runflat.storage.BatchLookup;
+import io.runflat.storage.BatchReader;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;

@@ -1,6 +1,5 @@
 package io.runflat.replication.admission;
 
-import io.runflat.storage.BatchReader;
 import io.runflat.common.CodeProbes;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.BatchIdentity;
@@ -12,6 +11,7 @@ import io.runflat.replication.admission.Decision.Wait;
 import io.runflat.replication.admission.StoredBatchSearch.Status;
 import io.runflat.replication.leader.Leader;
 import io.runflat.replication.state.ReplicaState;
+import io.runflat.storage.BatchReader;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RememberedBatch;
 import java.util.LinkedHashMap;

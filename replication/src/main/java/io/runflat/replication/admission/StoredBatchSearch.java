@@ -1,11 +1,11 @@
 package io.runflat.replication.admission;
 
-import io.runflat.storage.BatchReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.runflat.common.BatchSink;
 import io.runflat.common.RecordBatches;
 import io.runflat.replication.BatchIdentity;
+import io.runflat.storage.BatchReader;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.ReadStatus;

@@ -256,6 +256,9 @@ public final class Leader implements OutboundStream.Listener {
 
     /** After a forced election, a follower may report a start above this log's. */
     private void adoptFollowerLogStart() {
+        if (replica.getInfo().forcedElectionEpoch() < 0) {
+            return;
+        }
         for (ReplicaProgress member : replicaSet.getReplicas()) {
             long offset = Math.min(member.durableStartOffset, log.getCommittedOffset());
             if (offset > log.getStartOffset()) {

@@ -2,13 +2,13 @@ package io.runflat.replication.protocol;
 
 import static io.runflat.common.Checks.checkFormat;
 
-import io.runflat.transport.RpcProtocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.TimestampQuery;
+import io.runflat.transport.RpcProtocol;
 
 /**
  * Asks a replica for the result of {@code query}, once it has committed the offsets below {@code committedOffset}. A

@@ -40,7 +40,9 @@ final class BackfillPlan implements FetchPlan {
     /** Backfill leaves the last free space to the producers. During a bypass, it would follow each dropped chunk. */
     @Override
     public boolean isPaused() {
-        return !replica.shouldBackfill() || !replica.getDirectory().hasSpareSpace() || log.getBypass().isActive();
+        return !replica.shouldBackfill()
+                || !replica.getDirectory().hasSpareSpace()
+                || log.getBypass().isActive();
     }
 
     @Override

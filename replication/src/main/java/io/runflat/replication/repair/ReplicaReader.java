@@ -6,7 +6,6 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.LookupRequest;
-import io.runflat.transport.RpcClient;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.BatchReader;
@@ -14,6 +13,7 @@ import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
 import io.runflat.storage.TimestampQuery;
+import io.runflat.transport.RpcClient;
 import io.runflat.transport.Transport;
 import java.util.Iterator;
 import java.util.function.Consumer;
@@ -99,8 +99,14 @@ public final class ReplicaReader implements BatchReader {
         while (remainingPeers.hasNext() && !replica.getShard().areReadsStopped()) {
             BrokerInfo peer = remainingPeers.next();
             if (peers.canServeClients(peer) && replica.getInfo().isr().contains(peer.id())) {
-                String serviceName = LookupRequest.getServiceName(replica.getId().getShardIndex(peer.shardCount()));
-                var client = new RpcClient<>(transport, peer.internalEndpoint(), serviceName, replica.getShard().getLoop(), LookupRequest.PROTOCOL);
+                String serviceName =
+                        LookupRequest.getServiceName(replica.getId().getShardIndex(peer.shardCount()));
+                var client = new RpcClient<>(
+                        transport,
+                        peer.internalEndpoint(),
+                        serviceName,
+                        replica.getShard().getLoop(),
+                        LookupRequest.PROTOCOL);
                 client.sendLastRequest(request, RangeFetcher.REPAIR_TIMEOUT_MS, result -> {
                     if (isValid(result)) {
                         CodeProbes.recordHit("replication.lookup_served_by_peer");

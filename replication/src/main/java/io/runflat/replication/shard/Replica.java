@@ -1,6 +1,5 @@
 package io.runflat.replication.shard;
 
-import io.runflat.replication.repair.ReplicaReader;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.BatchSink;
 import io.runflat.common.DirectoryId;
@@ -25,6 +24,7 @@ import io.runflat.replication.leader.ReplicationSenders;
 import io.runflat.replication.repair.PeerReadCache;
 import io.runflat.replication.repair.RangeFetchScheduler;
 import io.runflat.replication.repair.RangeFetcher;
+import io.runflat.replication.repair.ReplicaReader;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.EpochHistory;

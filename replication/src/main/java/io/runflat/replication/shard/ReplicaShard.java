@@ -1,7 +1,5 @@
 package io.runflat.replication.shard;
 
-import io.runflat.replication.protocol.LookupRequest;
-import io.runflat.replication.repair.LookupService;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
@@ -29,8 +27,10 @@ import io.runflat.replication.leader.ReplicationSender;
 import io.runflat.replication.leader.ReplicationSenders;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.ForwardingMessages;
+import io.runflat.replication.protocol.LookupRequest;
 import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.replication.protocol.Subscription;
+import io.runflat.replication.repair.LookupService;
 import io.runflat.replication.repair.PeerReadCache;
 import io.runflat.replication.repair.RangeFetchScheduler;
 import io.runflat.replication.repair.RangeFetcher;
@@ -123,7 +123,9 @@ final class ReplicaShard implements Shard {
                 loop,
                 connection -> new RangeService(context, connection, this::findLog, repairServices));
         transport.registerService(
-                LookupRequest.getServiceName(index), loop, connection -> new LookupService(connection, this::findState));
+                LookupRequest.getServiceName(index),
+                loop,
+                connection -> new LookupService(connection, this::findState));
     }
 
     /** Thread-safe. */

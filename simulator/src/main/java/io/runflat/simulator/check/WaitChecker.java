@@ -5,7 +5,9 @@ import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 import io.runflat.simulator.cluster.Scenario;
 import io.runflat.simulator.cluster.SimulatedCluster;
 
-/** Bounds how long a client waits for one partition while the only fault is a slow disk or one cut from the controllers. */
+/**
+ * Bounds how long a client waits for one partition while the only fault is a slow disk or one cut from the controllers.
+ */
 public final class WaitChecker {
     private static final long MAX_WAIT_MS = 5_000;
     private static final long NOT_WAITING = Long.MAX_VALUE;
@@ -25,7 +27,8 @@ public final class WaitChecker {
         waitStartMs = Math.min(waitStartMs, nowMs);
         Scenario scenario = cluster.getConfig().scenario();
         checkPromise(
-                (scenario != Scenario.CONTROLLER_ISOLATION && scenario != Scenario.SLOW_DISK) || nowMs - waitStartMs <= MAX_WAIT_MS,
+                (scenario != Scenario.CONTROLLER_ISOLATION && scenario != Scenario.SLOW_DISK)
+                        || nowMs - waitStartMs <= MAX_WAIT_MS,
                 "Progress: no success for %d ms in scenario %s: %s",
                 MAX_WAIT_MS,
                 scenario,

@@ -17,8 +17,8 @@ public enum Scenario {
     /** One slow disk or planned leader change at a time. Producers without idempotence keep their order. */
     HANDOVERS(2),
     /**
-     * One disk stalls or is throttled for 16 to 36 s, under a load that outlasts its memory. No leader moves, no
-     * client waits 5 s, and all producers keep their order.
+     * One disk stalls or is throttled for 16 to 36 s, under a load that outlasts its memory. No leader moves, no client
+     * waits 5 s, and all producers keep their order.
      */
     SLOW_DISK(1),
     /** Like {@link #MIXED}, with the load of {@link #SLOW_DISK} and one disk that is slow throughout. */

@@ -79,7 +79,9 @@ public record SimulationConfig(
                 partitionsPerTopic,
                 random.nextInt(3) == 0,
                 Math.min(topicCount * partitionsPerTopic, 6) * Randomness.drawLogUniform(random, 20, 200),
-                memoryPressure ? random.nextInt(5_000, 12_000) : Randomness.drawLogUniform(random, scenario.hasLastingSlowDisk() ? 2_000 : 100, 6_000),
+                memoryPressure
+                        ? random.nextInt(5_000, 12_000)
+                        : Randomness.drawLogUniform(random, scenario.hasLastingSlowDisk() ? 2_000 : 100, 6_000),
                 Randomness.drawLogUniform(random, 100, 5_000),
                 Randomness.drawLogUniform(random, 1 << 10, 1 << 20),
                 random.nextInt(8) == 0 && !scenario.hasSingleFaults()
@@ -98,7 +100,9 @@ public record SimulationConfig(
                 drawStorageConfig(random, memoryPressure, scenario),
                 drawFaultPhaseMs(random, scenario),
                 // A bypass needs healthy followers, so the other faults must leave it time to start.
-                scenario == Scenario.SLOW_DISK_FAULTS ? random.nextInt(1_000, 4_000) : Randomness.drawLogUniform(random, 150, 2_000),
+                scenario == Scenario.SLOW_DISK_FAULTS
+                        ? random.nextInt(1_000, 4_000)
+                        : Randomness.drawLogUniform(random, 150, 2_000),
                 random.nextBoolean() ? 0 : random.nextDouble(0.7),
                 Arrays.stream(FaultType.values())
                         .filter(type -> random.nextDouble() < faultProbability
@@ -141,7 +145,8 @@ public record SimulationConfig(
     private static StorageConfig drawStorageConfig(RandomGenerator random, boolean memoryPressure, Scenario scenario) {
         StorageConfig tiny = StorageConfig.createTiny();
         StorageConfig.Timing timing = tiny.timing();
-        return tiny.withMemoryBudget(tiny.memory().budgetBytes() << (memoryPressure || scenario == Scenario.SLOW_DISK_FAULTS ? 0 : random.nextInt(3)))
+        return tiny.withMemoryBudget(tiny.memory().budgetBytes()
+                        << (memoryPressure || scenario == Scenario.SLOW_DISK_FAULTS ? 0 : random.nextInt(3)))
                 .withScrub(new StorageConfig.Scrub(
                         Randomness.drawLogUniform(random, 1 << 20, 1 << 24),
                         Randomness.drawLogUniform(random, 500, 5_000)))

@@ -1,9 +1,9 @@
 package io.runflat.simulator.fault;
 
-import io.runflat.simulator.check.StableLeaderChecker;
 import io.runflat.common.CodeProbes;
 import io.runflat.simulator.check.ConvergenceChecker;
 import io.runflat.simulator.check.DemotionChecker;
+import io.runflat.simulator.check.StableLeaderChecker;
 import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.Scenario;
 import io.runflat.simulator.cluster.SimulatedBroker;

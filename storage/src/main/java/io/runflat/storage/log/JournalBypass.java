@@ -1,6 +1,5 @@
 package io.runflat.storage.log;
 
-import io.runflat.storage.memory.MemoryBudget;
 import io.runflat.common.CodeProbes;
 import io.runflat.storage.LogConfig;
 import io.runflat.storage.OffsetRange;
@@ -9,6 +8,7 @@ import io.runflat.storage.WalBypass;
 import io.runflat.storage.io.DirectoryIoStatus;
 import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.memory.LogTail;
+import io.runflat.storage.memory.MemoryBudget;
 import io.runflat.storage.segment.Extent;
 import java.util.function.Consumer;
 
