@@ -53,3 +53,21 @@ reconnects, and a connection attempt has a short one. With the default delay on 
 to tell apart: 5 of 100 with the held join, and 3 of 120 now.
 
 Later rebalances still hold their joins. Polling there would make each one wait for the slowest application's next `poll`.
+
+## No signal frees a Java producer safely
+
+Quorum commit removed the brokers' own waits for a silent peer, so the client's 30 s dominate a rack's loss. I read the client again, on its development branch of January 2027 (4.5.0), for every call that cancels a request in flight.
+`NetworkClient` has one such method, and the producer reaches it in four ways:
+
+| Path | Can a live broker cause it? |
+|---|---|
+| That socket is closed or reset | Only by forging packets from the silent host's address |
+| `request.timeout.ms` passes | No. No response or telemetry subscription changes the timeout |
+| The client itself calls `disconnect` | No. The admin client and the classic consumer call it; the producer never does. Removing a broker from Metadata closes nothing |
+| A rebootstrap: `REBOOTSTRAP_REQUIRED` in Metadata or ApiVersions, or 5 minutes without metadata | Yes, but the client then discards all metadata and connections, and starts from its bootstrap list |
+
+The ApiVersions form is new, and has the same effect as the one that was measured above. Its version 5 omits the node ID on a bootstrap connection, so a broker could now learn that it is itself in a client's bootstrap list. That would exclude the permanent outage.
+It does not exclude the other: the client picks any address of the list, and stops all partitions while it waits for a silent one. With a rack out that is a third of the producers, as the four of twelve above.
+
+Accepting the successors of the lost batches on the new leader would break the order, and acknowledging them would invent records. So no signal is sent, and the live leaders' partitions continue until `buffer.memory` is full.
+librdkafka needs none beyond the closed connection: it drops a broker that Metadata no longer lists, with its requests.

@@ -21,6 +21,14 @@ Once a member has sent its current epoch, the previous one is fenced: that reque
 Both assignors return their own result unchanged, which a property test checks on 300 random groups. So a new coordinator recomputes the target and writes nothing for a stable group.
 `uniform` ignores racks. With three racks and three replicas, every rack has a replica of every partition.
 
+## Migration
+
+A classic member's JoinGroup is a heartbeat that reports its partitions, so one reconciler serves both protocols. An upgrade must be one entry, because the first replaces the classic membership.
+
+For a downgrade, the design let the classic group accept each member's own epoch as its generation. Instead, once only classic members remain, each joins once more and gets the group's epoch. That epoch is then an ordinary generation.
+It costs each member one join, and changes nothing in the classic state machine. The downgrade itself writes nothing: the log keeps the consumers until the first classic generation replaces them.
+One entry had to learn of that window. A static member that restarts in it is bound to its new ID, or the next coordinator would fence it.
+
 ## Patterns
 
 RE2J 1.8 expands repetitions without a limit. A parser of groups could disagree with RE2J's about classes and quotations, and each disagreement would be a bypass.

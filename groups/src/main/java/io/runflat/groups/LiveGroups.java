@@ -1,9 +1,11 @@
 package io.runflat.groups;
 
+import io.runflat.common.CodeProbes;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.coordinator.LogReplayer;
 import io.runflat.groups.assignment.Assignor;
 import io.runflat.groups.consumer.ConsumerGroup;
+import io.runflat.groups.consumer.GroupConversions;
 import io.runflat.groups.log.GroupStore;
 import io.runflat.groups.log.HeapEstimates;
 import io.runflat.groups.log.LogEntry;
@@ -31,7 +33,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A group that is empty in the log and has no joining member exists only in the {@link GroupStore}.
  */
-final class LiveGroups {
+final class LiveGroups implements ConsumerGroup.Listener {
     private final SortedMap<String, LiveGroup> groups = new TreeMap<>();
     private final LogReplayer<GroupChange, GroupStore> replayer;
     private final GroupContext context;
@@ -82,53 +83,70 @@ final class LiveGroups {
                         .admitGrowth(
                                 HeapEstimates.estimateMember(request.member().instanceId(), request.profile()), true)) {
             callback.accept(JoinResult.createFailure(CoordinatorError.GROUP_MAX_SIZE_REACHED, ""));
-        } else if (groups.computeIfAbsent(request.groupId(), this::createGroup) instanceof Group group) {
-            group.processJoin(request, callback);
         } else {
-            callback.accept(JoinResult.createFailure(
-                    rejectOtherProtocol(request.groupId(), CoordinatorError.INCONSISTENT_GROUP_PROTOCOL),
-                    request.member().memberId()));
+            groups.computeIfAbsent(request.groupId(), this::createGroup).processJoin(request, callback);
         }
     }
 
     void syncGroup(SyncRequest request, Consumer<SyncResult> callback) {
-        if (groups.get(request.groupId()) instanceof Group group) {
-            group.processSync(request, callback);
-        } else {
+        LiveGroup group = groups.get(request.groupId());
+        if (group == null) {
             callback.accept(SyncResult.createFailure(CoordinatorError.UNKNOWN_MEMBER_ID));
+        } else {
+            group.processSync(request, callback);
         }
     }
 
     CoordinatorError processHeartbeat(String groupId, MemberIdentity member, int generation) {
-        return groups.get(groupId) instanceof Group group
-                ? group.processHeartbeat(member, generation)
-                : CoordinatorError.UNKNOWN_MEMBER_ID;
+        LiveGroup group = groups.get(groupId);
+        return group == null ? CoordinatorError.UNKNOWN_MEMBER_ID : group.processHeartbeat(member, generation);
     }
 
     void processConsumerHeartbeat(ConsumerHeartbeat request, Consumer<ConsumerHeartbeat.Result> callback) {
-        boolean isJoin = request.epoch() == ConsumerHeartbeat.JOIN_EPOCH;
+        CoordinatorError error = CoordinatorError.UNKNOWN_MEMBER_ID;
         if (context.shard().getImage().clusterVersion() < ClusterVersion.CONSUMER_PROTOCOL) {
-            callback.accept(ConsumerHeartbeat.Result.createFailure(CoordinatorError.UNSUPPORTED_VERSION));
-            return;
-        }
-        if (isJoin) {
-            groups.computeIfAbsent(request.groupId(), this::createConsumerGroup);
+            error = CoordinatorError.UNSUPPORTED_VERSION;
+        } else if (request.epoch() == ConsumerHeartbeat.JOIN_EPOCH
+                && groups.computeIfAbsent(request.groupId(), this::createConsumerGroup) instanceof Group classic) {
+            error = upgradeGroup(classic);
         }
         if (groups.get(request.groupId()) instanceof ConsumerGroup group) {
             group.processHeartbeat(request, callback);
         } else {
-            callback.accept(ConsumerHeartbeat.Result.createFailure(
-                    isJoin
-                            ? rejectOtherProtocol(request.groupId(), CoordinatorError.GROUP_ID_NOT_FOUND)
-                            : CoordinatorError.UNKNOWN_MEMBER_ID));
+            callback.accept(ConsumerHeartbeat.Result.createFailure(error));
         }
     }
 
-    /** An empty group can change its protocol once its last write is committed. */
-    private CoordinatorError rejectOtherProtocol(String groupId, CoordinatorError error) {
-        return Objects.requireNonNull(groups.get(groupId)).getState() == GroupState.EMPTY
-                ? CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS
-                : error;
+    private CoordinatorError upgradeGroup(Group classic) {
+        if (classic.getState() != GroupState.STABLE) {
+            return CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS;
+        }
+        LogEntry.Membership membership = classic.createMembership();
+        List<StoredConsumers.Entry> entries =
+                GroupConversions.convertToConsumers(membership, context.shard().getImage());
+        if (entries == null) {
+            return CoordinatorError.GROUP_ID_NOT_FOUND;
+        }
+        CodeProbes.recordHit("groups.upgraded");
+        removeGroup(classic);
+        ConsumerGroup group = new ConsumerGroup(membership, entries, context, this);
+        groups.put(group.getId(), group);
+        group.writeUpgrade();
+        return CoordinatorError.NONE;
+    }
+
+    @Override
+    public void onDowngraded(LiveGroup group, LogEntry.Membership membership) {
+        CodeProbes.recordHit("groups.downgraded");
+        removeGroup(group);
+        Group classic = new Group(membership, context, this::removeGroup);
+        groups.put(classic.getId(), classic);
+        classic.prepareRebalance("its last member of the consumer protocol has left");
+    }
+
+    @Override
+    public void onUnused(LiveGroup group) {
+        removeGroup(group);
     }
 
     ItemErrors<MemberIdentity> leaveGroup(String groupId, List<MemberIdentity> members) {
@@ -220,10 +238,7 @@ final class LiveGroups {
         StoredGroup stored = replayer.getStore().findGroup(groupId);
         StoredConsumers consumers = stored == null ? null : stored.getConsumers();
         return new ConsumerGroup(
-                getStoredMembership(groupId),
-                consumers == null ? List.of() : consumers.getEntries(),
-                context,
-                this::removeGroup);
+                getStoredMembership(groupId), consumers == null ? List.of() : consumers.getEntries(), context, this);
     }
 
     private LogEntry.Membership getStoredMembership(String groupId) {

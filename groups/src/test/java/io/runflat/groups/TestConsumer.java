@@ -53,7 +53,7 @@ final class TestConsumer {
                 GROUP_ID,
                 getIdentity(),
                 requestEpoch,
-                new ConsumerMember.Profile("client", "/10.0.0.1", null, REBALANCE_TIMEOUT_MS, null),
+                new ConsumerMember.Profile("client", "/10.0.0.1", null, REBALANCE_TIMEOUT_MS, null, null),
                 topicNames,
                 pattern,
                 null,

@@ -27,8 +27,11 @@ import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.RangeAssignor;
 import org.apache.kafka.clients.consumer.SubscriptionPattern;
+import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -37,6 +40,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Java and librdkafka members share a group with {@code group.protocol=consumer}, and append their events to one file.
@@ -96,6 +101,55 @@ class ConsumerProtocolIT {
                             .mapToLong(offset -> offset.offset())
                             .sum())
                     .isEqualTo(producedCount);
+            TestCluster.assertNoNodeHasCrashed(cluster);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(classes = {RangeAssignor.class, CooperativeStickyAssignor.class})
+    @SuppressWarnings("try")
+    void runningGroupChangesItsProtocolInBothDirections(Class<?> assignor) throws Exception {
+        Files.createFile(getEventFile());
+        Map<String, Object> classicSettings = Map.of(
+                "group.protocol",
+                "classic",
+                "partition.assignment.strategy",
+                List.of(assignor),
+                "heartbeat.interval.ms",
+                300);
+        try (LocalCluster cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 1, 1));
+                Admin admin = new JavaClients(cluster.getBootstrapServers()).createAdmin()) {
+            clients = new JavaClients(cluster.getBootstrapServers());
+            clients.createTopic(new NewTopic(TOPIC, 12, (short) 1));
+            try (JavaMember _ = new JavaMember("first", classicSettings, null);
+                    JavaMember _ = new JavaMember("second", classicSettings, null)) {
+                runRound(2, 6);
+                try (JavaMember _ = new JavaMember("upgraded", Map.of(), null)) {
+                    runRound(3, 4);
+                    try (JavaMember _ = new JavaMember("third", classicSettings, null)) {
+                        runRound(4, 3);
+                        assertThat(describeGroup(admin).type()).isEqualTo(GroupType.CONSUMER);
+                    }
+                }
+                runRound(2, 6);
+                assertThat(Waits.waitUntil(
+                                JavaClients.TIMEOUT,
+                                () ->
+                                        admin
+                                                .listGroups()
+                                                .valid()
+                                                .toCompletionStage()
+                                                .toCompletableFuture()
+                                                .join()
+                                                .stream()
+                                                .anyMatch(group -> group.type().orElseThrow() == GroupType.CLASSIC
+                                                        && group.groupState().orElseThrow() == GroupState.STABLE)))
+                        .isTrue();
+                runRound(2, 6);
+            }
+            assertThat(LocalFiles.readText(getEventFile()).lines().filter(event -> event.startsWith("read")))
+                    .as("no record is read twice")
+                    .hasSize(producedCount);
             TestCluster.assertNoNodeHasCrashed(cluster);
         }
     }
@@ -190,8 +244,7 @@ class ConsumerProtocolIT {
 
         JavaMember(String name, Map<String, Object> extraSettings, String pattern) {
             this.name = name;
-            Map<String, Object> settings = new HashMap<>(extraSettings);
-            settings.putAll(Map.of(
+            Map<String, Object> settings = new HashMap<>(Map.of(
                     "bootstrap.servers",
                     clients.bootstrapServers(),
                     "group.id",
@@ -200,6 +253,7 @@ class ConsumerProtocolIT {
                     "consumer",
                     "auto.offset.reset",
                     "earliest"));
+            settings.putAll(extraSettings);
             task = Tasks.startTask(name, () -> consumeRecords(settings, pattern));
         }
 

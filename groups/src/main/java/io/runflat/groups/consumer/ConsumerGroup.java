@@ -14,7 +14,11 @@ import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.GroupState;
 import io.runflat.groups.model.GroupType;
 import io.runflat.groups.model.ItemErrors;
+import io.runflat.groups.model.JoinRequest;
+import io.runflat.groups.model.JoinResult;
 import io.runflat.groups.model.MemberIdentity;
+import io.runflat.groups.model.SyncRequest;
+import io.runflat.groups.model.SyncResult;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -27,26 +31,59 @@ import java.util.function.Predicate;
 
 /** One group of the consumer group protocol on its coordinator. Owned by the shard's event loop. */
 public final class ConsumerGroup implements LiveGroup {
+    /** The owner closes the group in both methods. The log then has all of its state. */
+    public interface Listener {
+        void onUnused(LiveGroup group);
+
+        /** Only classic members are left. The log keeps this group until they complete a generation. */
+        void onDowngraded(LiveGroup group, Membership membership);
+    }
+
     private final String id;
+    private final GroupContext context;
+    private final Listener listener;
     private final ConsumerMembers members;
     private final TargetAssignment target;
     private final HeartbeatProcessor heartbeats;
+    private final ClassicAdapter classicAdapter;
 
-    /** {@code onUnused} receives the group once it holds no state beyond what is committed, and closes it. */
+    /** {@code stored} gives the group's ID, epoch and timestamp. */
     public ConsumerGroup(
-            Membership stored,
-            Collection<StoredConsumers.Entry> entries,
-            GroupContext context,
-            Consumer<LiveGroup> onUnused) {
+            Membership stored, Collection<StoredConsumers.Entry> entries, GroupContext context, Listener listener) {
         this.id = stored.groupId();
-        this.members = new ConsumerMembers(stored, entries, context, () -> onUnused.accept(this));
+        this.context = context;
+        this.listener = listener;
+        this.members = new ConsumerMembers(stored, entries, context, this::checkMembers);
         this.target = new TargetAssignment(context, members);
         this.heartbeats = new HeartbeatProcessor(id, context, members, target);
+        this.classicAdapter = new ClassicAdapter(id, context, members, target, heartbeats);
+    }
+
+    /** For a group whose members are those of {@link GroupConversions#convertToConsumers}. */
+    public void writeUpgrade() {
+        members.writeAllMembers();
     }
 
     public void processHeartbeat(ConsumerHeartbeat request, Consumer<ConsumerHeartbeat.Result> callback) {
         heartbeats.processHeartbeat(request, callback);
-        members.onIdle();
+        checkMembers();
+    }
+
+    @Override
+    public void processJoin(JoinRequest request, Consumer<JoinResult> callback) {
+        classicAdapter.processJoin(request, callback);
+    }
+
+    @Override
+    public void processSync(SyncRequest request, Consumer<SyncResult> callback) {
+        classicAdapter.processSync(request, callback);
+    }
+
+    @Override
+    public CoordinatorError processHeartbeat(MemberIdentity identity, int generation) {
+        CoordinatorError error = classicAdapter.processHeartbeat(identity, generation);
+        checkMembers();
+        return error;
     }
 
     @Override
@@ -116,15 +153,19 @@ public final class ConsumerGroup implements LiveGroup {
             return CoordinatorError.NONE;
         }
         MemberSession session = members.findSession(request.member().memberId());
-        if (session == null) {
-            return CoordinatorError.UNKNOWN_MEMBER_ID;
+        CoordinatorError error = heartbeats.checkIdentity(request.member(), session);
+        if (session == null || error != CoordinatorError.NONE) {
+            return error;
         }
         ConsumerMember member = session.member;
         int epoch = request.generation();
         boolean isOwner = epoch == member.epoch()
                 || (epoch < member.epoch()
                         && request.offsets().keySet().stream().allMatch(id -> member.hasOwnedSince(id, epoch)));
-        return isOwner && !member.hasLeft() ? CoordinatorError.NONE : CoordinatorError.STALE_MEMBER_EPOCH;
+        if (isOwner && !member.hasLeft()) {
+            return CoordinatorError.NONE;
+        }
+        return member.isClassic() ? CoordinatorError.ILLEGAL_GENERATION : CoordinatorError.STALE_MEMBER_EPOCH;
     }
 
     @Override
@@ -151,5 +192,18 @@ public final class ConsumerGroup implements LiveGroup {
     @Override
     public void close() {
         members.close();
+    }
+
+    private void checkMembers() {
+        if (!members.isCommitted()) {
+            return;
+        }
+        Membership classic =
+                GroupConversions.convertToClassic(id, members, context.shard().getImage());
+        if (classic != null) {
+            listener.onDowngraded(this, classic);
+        } else if (members.getSessions().isEmpty()) {
+            listener.onUnused(this);
+        }
     }
 }

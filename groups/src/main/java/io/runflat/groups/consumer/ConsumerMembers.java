@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConsumerMembers implements UpdateWriter.Source {
     private final GroupContext context;
-    private final Runnable onUnused;
+    private final Runnable onCommitted;
     private final UpdateWriter writer;
     private final GroupMemory.Reservation memory;
     private final SortedMap<String, MemberSession> sessions = new TreeMap<>();
@@ -45,11 +45,11 @@ final class ConsumerMembers implements UpdateWriter.Source {
     private long memberBytes;
     private long assignorInputVersion;
 
-    /** {@code onUnused} runs when the log shows that no member is left. */
+    /** {@code onCommitted} runs when the log has every change. */
     ConsumerMembers(
-            Membership stored, Collection<StoredConsumers.Entry> entries, GroupContext context, Runnable onUnused) {
+            Membership stored, Collection<StoredConsumers.Entry> entries, GroupContext context, Runnable onCommitted) {
         this.context = context;
-        this.onUnused = onUnused;
+        this.onCommitted = onCommitted;
         this.groupId = stored.groupId();
         this.epoch = stored.generation();
         this.retentionStartMs = stored.timestampMs();
@@ -157,8 +157,18 @@ final class ConsumerMembers implements UpdateWriter.Source {
         writer.awaitCommit(memberId, callback);
     }
 
-    boolean isUnused() {
-        return sessions.isEmpty() && writer.isIdle();
+    /** Replaces a classic membership. A partial replacement would free the other members' partitions. */
+    void writeAllMembers() {
+        writer.requireAtomicUpdate();
+        sessions.keySet().forEach(memberId -> writer.recordChange(memberId, List.of()));
+    }
+
+    boolean hasOnlyClassicMembers() {
+        return !sessions.isEmpty() && sessions.values().stream().allMatch(session -> session.member.isClassic());
+    }
+
+    boolean isCommitted() {
+        return writer.isIdle();
     }
 
     void close() {
@@ -186,9 +196,7 @@ final class ConsumerMembers implements UpdateWriter.Source {
 
     @Override
     public void onIdle() {
-        if (isUnused()) {
-            onUnused.run();
-        }
+        onCommitted.run();
     }
 
     private MemberSession insertSession(ConsumerMember member, Subscription subscription) {

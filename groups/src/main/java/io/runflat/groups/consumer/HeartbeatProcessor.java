@@ -9,6 +9,7 @@ import io.runflat.groups.model.ConsumerHeartbeat;
 import io.runflat.groups.model.ConsumerHeartbeat.Result;
 import io.runflat.groups.model.ConsumerMember;
 import io.runflat.groups.model.MemberIdentity;
+import io.runflat.groups.model.MemberProfile;
 import io.runflat.groups.model.Subscription;
 import java.util.Collections;
 import java.util.Set;
@@ -61,13 +62,42 @@ final class HeartbeatProcessor {
         }
     }
 
-    private CoordinatorError checkMember(ConsumerHeartbeat request, @Nullable MemberSession session) {
-        MemberSession instance = members.findStaticSession(request.member().instanceId());
+    /** {@code session} is that of the identity's member ID. */
+    CoordinatorError checkIdentity(MemberIdentity identity, @Nullable MemberSession session) {
+        MemberSession instance = members.findStaticSession(identity.instanceId());
         if (instance != null && !instance.equals(session)) {
             return CoordinatorError.FENCED_INSTANCE_ID;
         }
-        if (session == null) {
-            return CoordinatorError.UNKNOWN_MEMBER_ID;
+        return session == null ? CoordinatorError.UNKNOWN_MEMBER_ID : CoordinatorError.NONE;
+    }
+
+    /** For the heartbeat of a classic member, which reports no partitions and can be given none. */
+    void startRevocation(MemberSession session) {
+        target.refreshTarget();
+        ConsumerMember member = session.member;
+        members.updateMember(
+                session,
+                Reconciler.reconcileMember(
+                        member,
+                        member.epoch(),
+                        null,
+                        target.findPartitions(session.getId()),
+                        _ -> false,
+                        members::raiseEpoch));
+        renewSession(session);
+        if (!session.member.equals(member)) {
+            restartRevocationTimeout(session);
+        }
+    }
+
+    String generateMemberId() {
+        return new UUID(context.random().nextLong(), context.random().nextLong()).toString();
+    }
+
+    private CoordinatorError checkMember(ConsumerHeartbeat request, @Nullable MemberSession session) {
+        CoordinatorError error = checkIdentity(request.member(), session);
+        if (session == null || error != CoordinatorError.NONE) {
+            return error;
         }
         ConsumerMember member = session.member;
         boolean hasMissedResponse = request.epoch() == member.previousEpoch()
@@ -103,7 +133,12 @@ final class HeartbeatProcessor {
         if (known != null && !known.member.identity().equals(request.member())) {
             return CoordinatorError.FENCED_INSTANCE_ID;
         }
-        if (known == null && instance != null && !instance.member.hasLeft()) {
+        // A static member of the classic protocol sends no leave, and fences its predecessor.
+        if (known == null
+                && instance != null
+                && !instance.member.hasLeft()
+                && !instance.member.isClassic()
+                && request.profile().classic() == null) {
             return CoordinatorError.UNRELEASED_INSTANCE_ID;
         }
         MemberSession previous = known != null ? known : instance;
@@ -119,7 +154,8 @@ final class HeartbeatProcessor {
                 request.mergeSubscription(session == null ? Subscription.NONE : session.subscription);
         long growthBytes = session == null
                 ? HeapEstimates.estimateConsumer(ConsumerMember.createUnassigned(request.member(), request.profile()))
-                : 0;
+                : HeapEstimates.estimateConsumer(session.member.withProfile(request.profile()))
+                        - HeapEstimates.estimateConsumer(session.member);
         if ((session == null || !subscription.equals(session.subscription)) && !members.hasSubscription(subscription)) {
             growthBytes += HeapEstimates.estimateSubscription(subscription);
         }
@@ -129,7 +165,7 @@ final class HeartbeatProcessor {
 
     private MemberSession createSession(ConsumerHeartbeat request, @Nullable MemberSession predecessor) {
         String memberId = request.member().memberId().isEmpty()
-                ? new UUID(context.random().nextLong(), context.random().nextLong()).toString()
+                ? generateMemberId()
                 : request.member().memberId();
         MemberIdentity identity = new MemberIdentity(memberId, request.member().instanceId());
         LOG.info("Member {} joins group {}", memberId, groupId);
@@ -153,7 +189,17 @@ final class HeartbeatProcessor {
         Set<PartitionId> partitions = target.findPartitions(session.getId());
         members.updateMember(
                 session,
-                Reconciler.reconcileMember(session.member, request, partitions, members::isFree, members::raiseEpoch));
+                Reconciler.reconcileMember(
+                        session.member,
+                        request.epoch(),
+                        request.ownedPartitions(),
+                        partitions,
+                        members::isFree,
+                        members::raiseEpoch));
+        if (session.member.isClassic() && members.hasOnlyClassicMembers()) {
+            // A downgrade needs one epoch for all members.
+            members.updateMember(session, session.member.withEpoch(members.getEpoch()));
+        }
 
         ConsumerMember member = session.member;
         session.reportedEpoch = request.epoch();
@@ -202,9 +248,11 @@ final class HeartbeatProcessor {
                 error -> callback.accept(error == CoordinatorError.NONE ? result : Result.createFailure(error)));
     }
 
-    private void renewSession(MemberSession session) {
+    void renewSession(MemberSession session) {
+        MemberProfile classic = session.member.profile().classic();
         session.sessionTimeout.scheduleTask(
-                context.config().consumerSessionTimeoutMs(), () -> removeMember(session, "its session has timed out"));
+                classic == null ? context.config().consumerSessionTimeoutMs() : classic.sessionTimeoutMs(),
+                () -> removeMember(session, "its session has timed out"));
     }
 
     private void restartRevocationTimeout(MemberSession session) {

@@ -29,12 +29,13 @@ final class Reconciler {
      */
     static ConsumerMember reconcileMember(
             ConsumerMember member,
-            ConsumerHeartbeat request,
+            int reportedEpoch,
+            @Nullable Set<PartitionId> reportedPartitions,
             @Nullable Set<PartitionId> target,
             Predicate<PartitionId> isFree,
             IntSupplier nextEpoch) {
-        boolean isJoining = request.epoch() == ConsumerHeartbeat.JOIN_EPOCH;
-        Set<PartitionId> owned = isJoining ? Set.of() : request.ownedPartitions();
+        boolean isJoining = reportedEpoch == ConsumerHeartbeat.JOIN_EPOCH;
+        Set<PartitionId> owned = isJoining ? Set.of() : reportedPartitions;
         if (!hasGivenUp(owned, member.revoking())) {
             return member;
         }
@@ -45,7 +46,7 @@ final class Reconciler {
         member.assigned().forEach((id, epoch) -> (expected.contains(id) ? assigned : revoking).put(id, epoch));
         if (!hasGivenUp(owned, revoking)) {
             int epoch = member.revoking().isEmpty() ? member.epoch() : nextEpoch.getAsInt();
-            return createMember(member, request, epoch, assigned, revoking);
+            return createMember(member, reportedEpoch, epoch, assigned, revoking);
         }
         List<PartitionId> gained = expected.stream()
                 .filter(id -> !assigned.containsKey(id) && isFree.test(id))
@@ -58,7 +59,7 @@ final class Reconciler {
         }
         int epoch = nextEpoch.getAsInt();
         gained.forEach(id -> assigned.put(id, epoch));
-        return createMember(member, request, epoch, assigned, Collections.emptySortedMap());
+        return createMember(member, reportedEpoch, epoch, assigned, Collections.emptySortedMap());
     }
 
     /** A request without {@code owned} reports nothing. */
@@ -69,11 +70,10 @@ final class Reconciler {
     /** The member can miss any number of responses, so its previous epoch is the one that it has sent. */
     private static ConsumerMember createMember(
             ConsumerMember member,
-            ConsumerHeartbeat request,
+            int reportedEpoch,
             int epoch,
             SortedMap<PartitionId, Integer> assigned,
             SortedMap<PartitionId, Integer> revoking) {
-        return new ConsumerMember(
-                member.identity(), member.profile(), epoch, request.epoch(), false, assigned, revoking);
+        return new ConsumerMember(member.identity(), member.profile(), epoch, reportedEpoch, false, assigned, revoking);
     }
 }

@@ -55,12 +55,18 @@ final class UpdateWriter {
     private final Source source;
     private final SequencedMap<String, PendingChange> unwrittenChanges = new LinkedHashMap<>();
     private final SequencedMap<String, PendingChange> writtenChanges = new LinkedHashMap<>();
+    private boolean isNextUpdateAtomic;
     private boolean isBusy;
     private boolean isClosed;
 
     UpdateWriter(GroupContext context, Source source) {
         this.context = context;
         this.source = source;
+    }
+
+    /** Until an entry is committed, each one has all changed members, whatever their size. */
+    void requireAtomicUpdate() {
+        isNextUpdateAtomic = true;
     }
 
     boolean isIdle() {
@@ -98,7 +104,7 @@ final class UpdateWriter {
             return;
         }
         ConsumerUpdateBuilder builder = new ConsumerUpdateBuilder();
-        while (!unwrittenChanges.isEmpty() && !builder.isFull()) {
+        while (!unwrittenChanges.isEmpty() && (isNextUpdateAtomic || !builder.isFull())) {
             Map.Entry<String, PendingChange> change = Objects.requireNonNull(unwrittenChanges.pollFirstEntry());
             writtenChanges.put(change.getKey(), change.getValue());
             StoredConsumers.Entry entry = source.findEntry(change.getKey());
@@ -121,6 +127,7 @@ final class UpdateWriter {
     }
 
     private void completeUpdate() {
+        isNextUpdateAtomic = false;
         List<PendingChange> changes = List.copyOf(writtenChanges.values());
         writtenChanges.clear();
         changes.forEach(change -> source.onReleased(change.releasedPartitions()));

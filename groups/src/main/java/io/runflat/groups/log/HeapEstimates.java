@@ -43,7 +43,8 @@ public final class HeapEstimates {
 
     /** Includes the entries of its partitions in a coordinator's indexes and target. Excludes the subscription. */
     public static long estimateConsumer(ConsumerMember member) {
-        return MEMBER_BYTES
+        MemberProfile classic = member.profile().classic();
+        return (classic == null ? MEMBER_BYTES : estimateMember(null, classic))
                 + estimateText(member.identity().memberId())
                 + estimateText(member.identity().instanceId())
                 + estimateText(member.profile().clientId())

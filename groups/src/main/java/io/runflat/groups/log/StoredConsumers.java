@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -37,17 +38,15 @@ public final class StoredConsumers {
     void applyUpdate(ConsumerUpdate update) {
         update.removedMemberIds().forEach(this::removeMember);
         for (Subscribers subscribers : update.subscribers()) {
-            for (ConsumerMember member : subscribers.members()) {
-                MemberIdentity identity = member.identity();
-                removeMember(identity.memberId());
-                if (identity.instanceId() != null) {
-                    removeMember(memberIdsByInstance.getOrDefault(identity.instanceId(), identity.memberId()));
-                    memberIdsByInstance.put(identity.instanceId(), identity.memberId());
-                }
-                entries.put(
-                        identity.memberId(), new Entry(member, subscriptions.addReference(subscribers.subscription())));
-                memberBytes += HeapEstimates.estimateConsumer(member);
-            }
+            subscribers.members().forEach(member -> putMember(member, subscribers.subscription()));
+        }
+    }
+
+    void bindStaticMember(MemberIdentity identity) {
+        String previousId = memberIdsByInstance.get(identity.instanceId());
+        if (previousId != null) {
+            Entry previous = Objects.requireNonNull(entries.get(previousId));
+            putMember(previous.member().withIdentity(identity), previous.subscription());
         }
     }
 
@@ -63,6 +62,17 @@ public final class StoredConsumers {
             updates.add(builder.buildUpdate(membership.groupId(), membership.generation(), membership.timestampMs()));
         } while (remaining.hasNext());
         return updates;
+    }
+
+    private void putMember(ConsumerMember member, Subscription subscription) {
+        MemberIdentity identity = member.identity();
+        removeMember(identity.memberId());
+        if (identity.instanceId() != null) {
+            removeMember(memberIdsByInstance.getOrDefault(identity.instanceId(), identity.memberId()));
+            memberIdsByInstance.put(identity.instanceId(), identity.memberId());
+        }
+        entries.put(identity.memberId(), new Entry(member, subscriptions.addReference(subscription)));
+        memberBytes += HeapEstimates.estimateConsumer(member);
     }
 
     private void removeMember(String memberId) {

@@ -125,7 +125,11 @@ public final class StoredGroup {
         this.membership = membership;
     }
 
+    /** During a downgrade, the log has the consumers until the first classic generation is complete. */
     void bindStaticMember(StaticMemberBinding binding) {
+        if (consumers != null) {
+            consumers.bindStaticMember(new MemberIdentity(binding.memberId(), binding.instanceId()));
+        }
         String leaderId = membership.leaderId();
         List<StoredMember> members = new ArrayList<>(membership.members());
         for (int index = 0; index < members.size(); index++) {

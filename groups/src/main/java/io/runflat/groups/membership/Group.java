@@ -61,10 +61,12 @@ public final class Group implements LiveGroup {
         return rebalancer.getProtocolType();
     }
 
+    @Override
     public void processJoin(JoinRequest request, Consumer<JoinResult> callback) {
         joinProcessor.processJoin(request, callback);
     }
 
+    @Override
     public void processSync(SyncRequest request, Consumer<SyncResult> callback) {
         Member member = members.findByIdentity(request.member());
         CoordinatorError error = checkSync(request);
@@ -81,6 +83,7 @@ public final class Group implements LiveGroup {
         }
     }
 
+    @Override
     public CoordinatorError processHeartbeat(MemberIdentity identity, int generation) {
         return renewSession(identity, generation, GroupState.PREPARING_REBALANCE);
     }
@@ -135,6 +138,15 @@ public final class Group implements LiveGroup {
     @Override
     public void restartRetention(long timeMs) {
         rebalancer.restartRetention(timeMs);
+    }
+
+    /** Requires a stable group. */
+    public Membership createMembership() {
+        return rebalancer.createMembership(getRetentionStartMs());
+    }
+
+    public void prepareRebalance(String reason) {
+        rebalancer.prepareRebalance(reason);
     }
 
     public GroupDescription createDescription() {

@@ -5,8 +5,13 @@ import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.GroupState;
 import io.runflat.groups.model.ItemErrors;
+import io.runflat.groups.model.JoinRequest;
+import io.runflat.groups.model.JoinResult;
 import io.runflat.groups.model.MemberIdentity;
+import io.runflat.groups.model.SyncRequest;
+import io.runflat.groups.model.SyncResult;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** A group on its coordinator, in either protocol. Owned by the shard's event loop. */
@@ -16,6 +21,12 @@ public interface LiveGroup {
     GroupState getState();
 
     GroupListing.Entry createListingEntry();
+
+    void processJoin(JoinRequest request, Consumer<JoinResult> callback);
+
+    void processSync(SyncRequest request, Consumer<SyncResult> callback);
+
+    CoordinatorError processHeartbeat(MemberIdentity identity, int generation);
 
     /** An identity without a member ID names a static member by its instance ID. */
     ItemErrors<MemberIdentity> processLeave(List<MemberIdentity> identities);

@@ -213,17 +213,19 @@ final class Rebalancer {
         });
     }
 
-    void writeMembership(Consumer<CoordinatorError> callback) {
+    Membership createMembership(long timestampMs) {
         List<StoredMember> stored =
                 members.getAll().stream().map(Member::toStoredMember).toList();
+        return new Membership(groupId, generation, protocolType, protocolName, leaderId, stored, timestampMs, null);
+    }
+
+    void writeMembership(Consumer<CoordinatorError> callback) {
         boolean keepsTopics =
-                !stored.isEmpty() && Subscriptions.includesTopicsOf(members.getAll(), protocolName, lastMembership);
-        long timestampMs =
-                keepsTopics ? lastMembership.timestampMs() : context.clock().estimateWriteTimeMs();
-        Membership membership =
-                new Membership(groupId, generation, protocolType, protocolName, leaderId, stored, timestampMs, null);
+                !members.isEmpty() && Subscriptions.includesTopicsOf(members.getAll(), protocolName, lastMembership);
+        Membership membership = createMembership(
+                keepsTopics ? lastMembership.timestampMs() : context.clock().estimateWriteTimeMs());
         long heapBytes = HeapEstimates.estimateMembership(membership);
-        if (!stored.isEmpty() && !context.memory().admitGrowth(heapBytes - writtenBytes, false)) {
+        if (!members.isEmpty() && !context.memory().admitGrowth(heapBytes - writtenBytes, false)) {
             context.loop().execute(() -> callback.accept(CoordinatorError.MESSAGE_TOO_LARGE));
             return;
         }

@@ -2,10 +2,8 @@ package io.runflat.groups.membership;
 
 import io.runflat.groups.log.LogEntry.Membership;
 import io.runflat.groups.log.LogEntry.StoredMember;
+import io.runflat.groups.model.ConsumerProtocol;
 import io.runflat.groups.model.MemberProfile;
-import java.nio.BufferUnderflowException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +11,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Reads topic names from the metadata of consumers. Every version starts with a version number and the topic array. */
+/** Reads topic names from the metadata of consumers. */
 final class Subscriptions {
     private Subscriptions() {}
 
@@ -34,18 +32,12 @@ final class Subscriptions {
     /** Returns null if some metadata is malformed. */
     private static @Nullable Set<String> parseTopicNames(List<MemberProfile> profiles, String protocolName) {
         Set<String> topicNames = new HashSet<>();
-        try {
-            for (MemberProfile profile : profiles) {
-                ByteBuffer metadata = ByteBuffer.wrap(profile.getMetadata(protocolName));
-                metadata.getShort();
-                for (int remaining = metadata.getInt(); remaining > 0; remaining--) {
-                    byte[] name = new byte[Short.toUnsignedInt(metadata.getShort())];
-                    metadata.get(name);
-                    topicNames.add(new String(name, StandardCharsets.UTF_8));
-                }
+        for (MemberProfile profile : profiles) {
+            List<String> memberTopicNames = ConsumerProtocol.parseTopicNames(profile.getMetadata(protocolName));
+            if (memberTopicNames == null) {
+                return null;
             }
-        } catch (BufferUnderflowException _) {
-            return null;
+            topicNames.addAll(memberTopicNames);
         }
         return topicNames;
     }

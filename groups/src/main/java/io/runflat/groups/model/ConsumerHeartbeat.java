@@ -54,6 +54,7 @@ public record ConsumerHeartbeat(
                 profile.clientHost(),
                 profile.rackId() == null ? previous.rackId() : profile.rackId(),
                 profile.rebalanceTimeoutMs() < 0 ? previous.rebalanceTimeoutMs() : profile.rebalanceTimeoutMs(),
-                profile.assignorName() == null ? previous.assignorName() : profile.assignorName());
+                profile.assignorName() == null ? previous.assignorName() : profile.assignorName(),
+                profile.classic());
     }
 }

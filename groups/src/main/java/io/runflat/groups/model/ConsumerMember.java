@@ -24,17 +24,40 @@ public record ConsumerMember(
         boolean hasLeft,
         SortedMap<PartitionId, Integer> assigned,
         SortedMap<PartitionId, Integer> revoking) {
-    /** What the member declares about itself. {@code assignorName} is its preference. */
+    /**
+     * What the member declares about itself.
+     *
+     * @param assignorName its preference
+     * @param classic null unless it speaks the classic protocol
+     */
     public record Profile(
             String clientId,
             String clientHost,
             @Nullable String rackId,
             int rebalanceTimeoutMs,
-            @Nullable String assignorName) {}
+            @Nullable String assignorName,
+            @Nullable MemberProfile classic) {
+        public static Profile createClassic(MemberProfile classic) {
+            return new Profile(
+                    classic.clientId(), classic.clientHost(), null, classic.rebalanceTimeoutMs(), null, classic);
+        }
+    }
 
     public static ConsumerMember createUnassigned(MemberIdentity identity, Profile profile) {
         return new ConsumerMember(
                 identity, profile, 0, 0, false, Collections.emptySortedMap(), Collections.emptySortedMap());
+    }
+
+    public boolean isClassic() {
+        return profile.classic() != null;
+    }
+
+    public ConsumerMember withEpoch(int newEpoch) {
+        return new ConsumerMember(identity, profile, newEpoch, previousEpoch, hasLeft, assigned, revoking);
+    }
+
+    public ConsumerMember withIdentity(MemberIdentity newIdentity) {
+        return new ConsumerMember(newIdentity, profile, epoch, previousEpoch, hasLeft, assigned, revoking);
     }
 
     public ConsumerMember withProfile(Profile newProfile) {

@@ -32,6 +32,7 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** ConsumerGroupDescribe. A classic group is not found, which makes admin clients send DescribeGroups. */
 final class ConsumerGroupDescribeApi implements ApiFamily {
+    private static final byte CLASSIC_MEMBER_TYPE = 0;
     private static final byte CONSUMER_MEMBER_TYPE = 1;
 
     private final GroupCoordinators coordinators;
@@ -127,7 +128,7 @@ final class ConsumerGroupDescribeApi implements ApiFamily {
                 .setSubscribedTopicRegex(pattern.isEmpty() ? null : pattern)
                 .setAssignment(convertAssignment(member.assigned().keySet(), image))
                 .setTargetAssignment(convertAssignment(entry.target(), image))
-                .setMemberType(CONSUMER_MEMBER_TYPE);
+                .setMemberType(member.isClassic() ? CLASSIC_MEMBER_TYPE : CONSUMER_MEMBER_TYPE);
     }
 
     /** Omits deleted topics, which have no name. */

@@ -81,7 +81,8 @@ final class ConsumerHeartbeatApi implements ApiFamily {
                         MembershipApis.formatHost(context.getRemoteAddress()),
                         request.rackId(),
                         request.rebalanceTimeoutMs(),
-                        request.serverAssignor()),
+                        request.serverAssignor(),
+                        null),
                 topicNames == null ? null : List.copyOf(new TreeSet<>(topicNames)),
                 request.subscribedTopicRegex(),
                 createSubject(permissions),
@@ -185,7 +186,8 @@ final class ConsumerHeartbeatApi implements ApiFamily {
 
     private static @Nullable String describeError(CoordinatorError error) {
         return switch (error) {
-            case GROUP_ID_NOT_FOUND -> "The group has members of the classic protocol. Stop them first";
+            case GROUP_ID_NOT_FOUND ->
+                "The group's classic members are not consumers, or their assignor uses user data. Stop them first";
             case UNSUPPORTED_VERSION ->
                 "group.protocol=consumer needs every node of the cluster on release 0.4.0 or later";
             case GROUP_MAX_SIZE_REACHED -> "The group has reached group.max.size, or the broker group.memory.bytes";
