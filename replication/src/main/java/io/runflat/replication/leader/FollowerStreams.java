@@ -28,6 +28,11 @@ final class FollowerStreams {
     /** At most one stream of each follower is open. */
     private final List<OutboundStream> streams = new ArrayList<>();
 
+    /** Spares most reads the visit of every follower. */
+    private long confirmedTimeNanos;
+
+    private boolean hasConfirmedTime;
+
     FollowerStreams(
             OutboundStream.Listener listener, ReplicaState replica, ReplicaSet replicaSet, ReplicationSenders senders) {
         this.senders = senders;
@@ -140,7 +145,25 @@ final class FollowerStreams {
      * message to each that has not confirmed it.
      */
     boolean requireFollowersAfter(long timeNanos) {
-        return isConfirmedBy(sender -> sender.requireResponseAfter(timeNanos));
+        if (hasConfirmedTime && confirmedTimeNanos - timeNanos >= 0) {
+            return true;
+        }
+        if (!isConfirmedBy(sender -> sender.requireResponseAfter(timeNanos))) {
+            return false;
+        }
+        recordConfirmedTime(timeNanos);
+        return true;
+    }
+
+    /** The responses that have confirmed {@code timeNanos} also confirm the oldest time that they echo. */
+    private void recordConfirmedTime(long timeNanos) {
+        long marginNanos = Long.MAX_VALUE;
+        for (int index = 0; index < streams.size(); index++) {
+            long echoMarginNanos = streams.get(index).getSender().getEchoedSendNanos() - timeNanos;
+            marginNanos = echoMarginNanos >= 0 ? Math.min(marginNanos, echoMarginNanos) : marginNanos;
+        }
+        hasConfirmedTime = marginNanos != Long.MAX_VALUE;
+        confirmedTimeNanos = timeNanos + marginNanos;
     }
 
     private boolean isConfirmedBy(Predicate<ReplicationSender> hasResponded) {

@@ -169,6 +169,11 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
         return getNanos() - lastEchoedSendNanos < RECENT_RESPONSE_NANOS;
     }
 
+    /** The send time of the latest message to which the follower is known to have responded. */
+    long getEchoedSendNanos() {
+        return lastEchoedSendNanos;
+    }
+
     /** Returns whether the follower has answered a message from after {@code timeNanos}. Sends one if there is none. */
     boolean requireResponseAfter(long timeNanos) {
         if (lastEchoedSendNanos - timeNanos >= 0) {
