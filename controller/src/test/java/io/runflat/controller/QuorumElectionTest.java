@@ -20,12 +20,12 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A partition with {@code commit.rule=quorum} on brokers 1 to 3, which broker 1 leads. */
+/** A partition with the default {@code commit.rule=quorum} on brokers 1 to 3, which broker 1 leads. */
 class QuorumElectionTest {
     private static final long OBSERVATION_MS = 5_000;
 
     private final TestCluster cluster = new TestCluster(5);
-    private PartitionId partitionId = cluster.createPartition("topic", Map.of("commit.rule", "quorum"), 1, 2, 3);
+    private PartitionId partitionId = cluster.createPartition("topic", Map.of(), 1, 2, 3);
 
     @Test
     void electsHighestPositionOnceBothFollowersHaveReplied() {

@@ -18,6 +18,7 @@ import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.lifecycle.ClusterObserver;
 import io.runflat.lifecycle.ControllerClient;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.testkit.SimulatedProcess;
@@ -219,15 +220,10 @@ final class TestCluster {
         return new CreateTopicsRequest(List.of(topic), TopicDefaults.STANDARD, false);
     }
 
-    /** Creates a topic with one partition. */
+    /** Creates a topic with one partition, which any ISR member can lead without reporting its position. */
     PartitionId createPartition(String name, Integer... replicas) {
-        return new PartitionId(
-                send(createTopicRequest(name, replicas))
-                        .results()
-                        .getFirst()
-                        .topic()
-                        .topicId(),
-                0);
+        boolean hasCommitRule = getImage().clusterVersion() >= ClusterVersion.QUORUM_COMMIT;
+        return createPartition(name, hasCommitRule ? Map.of("commit.rule", "all") : Map.of(), replicas);
     }
 
     PartitionId createPartition(String name, Map<String, String> settings, Integer... replicas) {

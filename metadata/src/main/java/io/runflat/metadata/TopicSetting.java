@@ -26,7 +26,7 @@ public enum TopicSetting {
             "commit.rule",
             null,
             Type.STRING,
-            "all",
+            "quorum",
             requireChoice("the commit rule is unknown", "quorum", "all"),
             "Whether a commit waits only for min.insync.replicas ISR members, and at least two, or also until all members have received it."),
     COMPRESSION_TYPE(
