@@ -4,18 +4,22 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One thread that runs tasks in submission order. All methods are thread-safe.
+ * Runs tasks one at a time in submission order, not always on the same thread. All methods are thread-safe.
  *
  * <p>An exception that escapes a task is a violated invariant and terminates the process.
  */
 public interface EventLoop extends Executor {
+    /** A cycle ends after this much task time, so that a chain of tasks starves neither sockets nor output. */
+    long TASK_QUANTUM_NANOS = 1_000_000;
+
     /** Never runs {@code task} inline, so a task submitted by the loop itself batches the pending events. */
     @Override
     void execute(Runnable task);
 
     /**
-     * Runs {@code task} once the loop has read its sockets and run its queued tasks, or after 1 ms of those tasks.
-     * Output that is flushed here takes one system call per cycle. Only the loop itself may call this.
+     * Runs {@code task} once the loop has read its sockets and run its queued tasks, or after
+     * {@link #TASK_QUANTUM_NANOS}. Output that is flushed here takes one system call per cycle. Only the loop itself
+     * may call this.
      */
     default void executeAtCycleEnd(Runnable task) {
         execute(task);

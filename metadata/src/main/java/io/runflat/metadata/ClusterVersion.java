@@ -43,5 +43,8 @@ public final class ClusterVersion {
     /** The offsets topic may hold groups of the consumer group protocol. */
     public static final int CONSUMER_PROTOCOL = 4;
 
+    /** The shards of a follower share one socket for the live replication from a leader. */
+    public static final int MULTIPLEXED_REPLICATION = 4;
+
     private ClusterVersion() {}
 }

@@ -9,10 +9,11 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs tasks in submission order, each after a random latency, which interleaves different loops. An exception in a
- * task propagates out of the scheduler's run method.
+ * Runs tasks in submission order, each after a random latency, which interleaves different loops. A cycle ends when no
+ * task is queued or its quantum has passed. An exception in a task propagates out of the scheduler's run method.
  */
 public final class SimulatedEventLoop implements EventLoop {
+    private static final long NO_CYCLE = Long.MIN_VALUE;
     private static final ThreadLocal<@Nullable SimulatedEventLoop> CURRENT = new ThreadLocal<>();
 
     private final SimulationScheduler scheduler;
@@ -20,9 +21,11 @@ public final class SimulatedEventLoop implements EventLoop {
     private final String name;
     private final RandomGenerator random;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final Queue<Runnable> cycleEndTasks = new ArrayDeque<>();
     private final Runnable runAction = this::runNextTask;
     private long minLatencyNanos = 1_000;
     private long maxLatencyNanos = 20_000;
+    private long cycleStartNanos = NO_CYCLE;
     private boolean scheduled;
     private boolean stalled;
 
@@ -42,6 +45,18 @@ public final class SimulatedEventLoop implements EventLoop {
     public void execute(Runnable task) {
         if (process.isRunning()) {
             tasks.add(task);
+            scheduleNextTask();
+        }
+    }
+
+    @Override
+    public void executeAtCycleEnd(Runnable task) {
+        SimulatedEventLoop current = getCurrent();
+        if (current != null && !current.equals(this)) {
+            throw new IllegalStateException("Loop " + current + " has added a task to the cycle of loop " + this);
+        }
+        if (process.isRunning()) {
+            cycleEndTasks.add(task);
             scheduleNextTask();
         }
     }
@@ -77,30 +92,50 @@ public final class SimulatedEventLoop implements EventLoop {
     void scheduleNextTask() {
         if (!scheduled && canRunTask()) {
             scheduled = true;
+            if (cycleStartNanos == NO_CYCLE) {
+                cycleStartNanos = scheduler.getNowNanos();
+            }
             scheduler.scheduleNanos(random.nextLong(minLatencyNanos, maxLatencyNanos + 1), runAction);
         }
     }
 
     void dropTasks() {
         tasks.clear();
+        cycleEndTasks.clear();
     }
 
     private boolean canRunTask() {
-        return !tasks.isEmpty() && !stalled && !process.isPaused();
+        return hasTasks() && !stalled && !process.isPaused();
+    }
+
+    private boolean hasTasks() {
+        return !tasks.isEmpty() || !cycleEndTasks.isEmpty();
     }
 
     private void runNextTask() {
-        scheduled = false;
         if (!canRunTask()) {
+            scheduled = false;
+            cycleStartNanos = NO_CYCLE;
             return;
         }
+        boolean isOverdue = scheduler.getNowNanos() - cycleStartNanos >= TASK_QUANTUM_NANOS;
         CURRENT.set(this);
         try {
-            tasks.remove().run();
+            boolean isAtCycleEnd = tasks.isEmpty() || isOverdue;
+            if (!tasks.isEmpty()) {
+                tasks.remove().run();
+            }
+            for (int count = isAtCycleEnd ? cycleEndTasks.size() : 0; count > 0 && hasTasks(); count--) {
+                cycleEndTasks.remove().run();
+            }
         } catch (SimulatedCrashError _) {
             process.handleCrashError();
         } finally {
             CURRENT.set(null);
+            scheduled = false;
+        }
+        if (isOverdue || !hasTasks()) {
+            cycleStartNanos = NO_CYCLE;
         }
         scheduleNextTask();
     }

@@ -6,11 +6,19 @@ import io.netty.buffer.ByteBuf;
 public interface Connection {
     int MAX_MESSAGE_SIZE = 128 * 1024 * 1024;
 
-    /** Returns an empty, growable buffer. Its reader index may be above zero, to leave space for the frame header. */
+    /**
+     * Returns an empty, growable buffer. Its reader index may be above zero, to leave space for the frame header.
+     * Thread-safe.
+     */
     ByteBuf allocateMessage(int expectedSize);
 
     /** Flushes a buffer from {@link #allocateMessage} and takes ownership of it. A closed connection drops it. */
     void send(ByteBuf message);
+
+    /** Like {@link #send}, but may wait for the end of the loop's cycle, so that several messages share one write. */
+    default void sendAtCycleEnd(ByteBuf message) {
+        send(message);
+    }
 
     /** Returns false while the outbound queue is above its limit. {@link #send} still accepts messages. */
     boolean isWritable();

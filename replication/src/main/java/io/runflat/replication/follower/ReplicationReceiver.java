@@ -1,7 +1,6 @@
 package io.runflat.replication.follower;
 
 import io.netty.buffer.ByteBuf;
-import io.runflat.common.Endpoint;
 import io.runflat.common.LogPosition;
 import io.runflat.common.RecordStage;
 import io.runflat.metadata.ClusterImage;
@@ -19,9 +18,9 @@ import io.runflat.storage.SnapshotPiece;
 import io.runflat.storage.WorkClass;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
-import io.runflat.transport.Transport;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Function;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,11 +35,8 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
 
     private static final long UNUSED_TIMEOUT_MS = 10_000;
 
-    /** The broker epoch is part of the target, because a connection to a lost incarnation may stay half-open. */
-    record Target(Endpoint endpoint, long brokerEpoch, int shardIndex, ConnectionKind kind) {}
-
     private final ShardContext shard;
-    private final Target target;
+    private final ConnectionKind kind;
     private final Runnable closeListener;
     private final Connection connection;
     private final CoalescedTask sendTask;
@@ -65,15 +61,18 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
 
     private boolean closed;
 
-    ReplicationReceiver(ShardContext shard, Transport transport, Target target, Runnable closeListener) {
+    ReplicationReceiver(
+            ShardContext shard,
+            ConnectionKind kind,
+            Function<ConnectionListener, Connection> connector,
+            Runnable closeListener) {
         this.shard = shard;
-        this.target = target;
+        this.kind = kind;
         this.closeListener = closeListener;
         this.sendTask = new CoalescedTask(shard.getLoop(), this::sendQueued);
         this.lastReceiveMs = shard.getTimeMs();
         this.lastUseMs = shard.getTimeMs();
-        this.connection = transport.connect(
-                target.endpoint(), target.kind().getServiceName(target.shardIndex()), shard.getLoop(), this);
+        this.connection = connector.apply(this);
         shard.getTicker().createTask(this::onTick).activate();
     }
 
@@ -111,7 +110,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
         }
         ByteBuf message = connection.allocateMessage(
                 FollowerMessages.HEADER_SIZE + sendQueue.size() * FollowerMessages.REPORT_ENTRY_SIZE);
-        if (echoTimeNanos != FollowerMessages.NO_ECHO && target.kind() == ConnectionKind.LIVE) {
+        if (echoTimeNanos != FollowerMessages.NO_ECHO && kind == ConnectionKind.LIVE) {
             shard.getLoop().recordStage(RecordStage.REPORT, echoedReceiveNanos);
         }
         FollowerMessages.writeHeader(message, echoTimeNanos, takeCredit());
@@ -131,7 +130,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
     }
 
     private void releaseCredit() {
-        if (target.kind() != ConnectionKind.THROTTLED
+        if (kind != ConnectionKind.THROTTLED
                 || shard.getFollowerThrottle().tryAcquire(shard.getImage().overrides(), consumedBytes)) {
             releasedBytes += consumedBytes;
             consumedBytes = 0;
@@ -149,7 +148,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
         if (!closed && (nowMs - lastReceiveMs > IDLE_TIMEOUT_MS || nowMs - lastUseMs > UNUSED_TIMEOUT_MS)) {
             connection.close();
             onClosed(CloseCause.FAILED);
-        } else if (!closed && target.kind() != ConnectionKind.LIVE) {
+        } else if (!closed && kind != ConnectionKind.LIVE) {
             continueCatchUp();
         }
         return !closed;
@@ -159,7 +158,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
     private void continueCatchUp() {
         if (checkedImage != shard.getImage()) {
             checkedImage = shard.getImage();
-            List.copyOf(streams.values()).forEach(stream -> stream.getFollower().checkThrottle(target.kind()));
+            List.copyOf(streams.values()).forEach(stream -> stream.getFollower().checkThrottle(kind));
         }
         releaseCredit();
         if (releasedBytes > 0) {
@@ -174,8 +173,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
         // A client's request may be waiting for the response to a message without entries, which needs no disk write.
         boolean hasEntries = message.readableBytes() > LeaderMessages.HEADER_SIZE;
         LeaderMessages.readMessage(message, connection.getProtocolVersion(), this);
-        scheduleSend(target.kind() == ConnectionKind.LIVE
-                && (!hasEntries || consumedBytes > target.kind().getWindowBytes() / 2));
+        scheduleSend(kind == ConnectionKind.LIVE && (!hasEntries || consumedBytes > kind.getWindowBytes() / 2));
     }
 
     @Override
@@ -201,7 +199,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
             long previousLag = stream.getLag();
             long previousEndOffset = stream.getReplica().getLog().getEndOffset();
             stream.onData(epoch, highWatermark, source, index, length);
-            if (target.kind() != ConnectionKind.LIVE) {
+            if (kind != ConnectionKind.LIVE) {
                 long offsetCount = stream.getReplica().getLog().getEndOffset() - previousEndOffset;
                 double backlogShare =
                         Math.clamp((double) (previousLag - stream.getLag()) / Math.max(1, offsetCount), 0, 1);
@@ -233,7 +231,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
         if (stream == null) {
             return;
         }
-        if (target.kind() != ConnectionKind.LIVE) {
+        if (kind != ConnectionKind.LIVE) {
             chargeBacklog(stream.getReplica(), piece.history().length);
         }
         LogSnapshot snapshot = stream.getReplica().getLog().receiveSnapshotPiece(piece);
@@ -310,7 +308,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
     public void onStreamClosed(long streamId, ConnectionKind nextKind) {
         InboundStream stream = streams.remove(streamId);
         if (stream != null) {
-            stream.getFollower().onStreamClosed(target.kind(), nextKind);
+            stream.getFollower().onStreamClosed(kind, nextKind);
         }
     }
 

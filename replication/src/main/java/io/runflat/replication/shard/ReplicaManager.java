@@ -23,6 +23,7 @@ import io.runflat.replication.status.BrokerStatus;
 import io.runflat.replication.status.StatusService;
 import io.runflat.storage.DataDirectory;
 import io.runflat.transport.Transport;
+import io.runflat.transport.multiplex.Multiplexer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -54,13 +55,15 @@ public final class ReplicaManager implements Shards, MetadataListener {
         this.contexts = shardLoops.stream()
                 .map(loop -> new ShardContext(brokerId, loop, leaderThrottle, followerThrottle, maxCatchUpBytes))
                 .toList();
+        Multiplexer multiplexer = new Multiplexer(brokerId, transport, shardLoops);
         this.shards = IntStream.range(0, shardLoops.size())
                 .mapToObj(index -> {
                     ShardContext context = contexts.get(index);
                     ShardLogs logs = new ShardLogs(context, index, directories);
                     ShardCompactor compactor =
                             new ShardCompactor(index, context.getLoop(), transport, compactionWorker, clusterClock);
-                    return new ReplicaShard(index, shardLoops.size(), context, logs, transport, controller, compactor);
+                    return new ReplicaShard(
+                            index, shardLoops.size(), context, logs, transport, multiplexer, controller, compactor);
                 })
                 .toList();
         this.stallMonitors = shards.stream()

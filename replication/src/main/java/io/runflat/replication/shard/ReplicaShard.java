@@ -42,6 +42,7 @@ import io.runflat.replication.state.StepPacer;
 import io.runflat.replication.status.BackfillTracker;
 import io.runflat.storage.PartitionLog;
 import io.runflat.transport.Transport;
+import io.runflat.transport.multiplex.Multiplexer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -87,6 +88,7 @@ final class ReplicaShard implements Shard {
             ShardContext context,
             ShardLogs logs,
             Transport transport,
+            Multiplexer multiplexer,
             ControllerChannel controller,
             ShardCompactor compactor) {
         this.compactor = compactor;
@@ -98,7 +100,7 @@ final class ReplicaShard implements Shard {
         this.repairs = new RangeFetchScheduler(context.getLoop(), transport);
         this.peerReads = new PeerReadCache(context.getTicker(), transport, ReplicaState::notifyListeners);
         this.forwarder = new BatchForwarder(context, transport);
-        this.receivers = new ReplicationReceivers(context, transport);
+        this.receivers = new ReplicationReceivers(context, transport, multiplexer, shardCount);
         this.senders = new ReplicationSenders(context, this::openStream);
         this.positionReporter = new PositionReporter(context, controller, replicas, logs, index, shardCount);
         this.leaseBarrier = new ReadBarrier(context, timeNanos -> {
@@ -118,6 +120,10 @@ final class ReplicaShard implements Shard {
             transport.registerService(
                     kind.getServiceName(index), loop, connection -> senders.acceptConnection(kind, connection));
         }
+        multiplexer.registerService(
+                ConnectionKind.LIVE.getServiceName(index),
+                loop,
+                connection -> senders.acceptConnection(ConnectionKind.LIVE, connection));
         transport.registerService(
                 RangeRequest.getServiceName(index),
                 loop,

@@ -23,12 +23,12 @@ public final class CoalescedTask {
         return requested;
     }
 
-    /** Runs the action after the events that the loop has already queued. */
+    /** Runs the action at the end of the loop's cycle. */
     public void requestRun() {
         requested = true;
         if (!submitted) {
             submitted = true;
-            loop.execute(immediateRun);
+            loop.executeAtCycleEnd(immediateRun);
         }
     }
 
@@ -47,18 +47,16 @@ public final class CoalescedTask {
 
     private void runImmediate() {
         submitted = false;
-        runIfRequested();
+        if (requested) {
+            requested = false;
+            action.run();
+        }
     }
 
     private void runDelayed() {
         timerDelayNanos = NOT_SCHEDULED;
-        runIfRequested();
-    }
-
-    private void runIfRequested() {
         if (requested) {
-            requested = false;
-            action.run();
+            requestRun();
         }
     }
 }

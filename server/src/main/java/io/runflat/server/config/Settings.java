@@ -111,7 +111,7 @@ final class Settings {
             BROKER,
             createIntRange(1, 256),
             null,
-            "The event loops that serve partitions and connections. Default: one per two cores, from 2 to 8; 1 on one core.");
+            "The event loops that serve partitions and connections. They share threads until the load needs more. Default: one per two cores, from 2 to 8; 1 on one core.");
     static final Setting<Long> STORAGE_MEMORY_BYTES = define(
             "storage.memory.bytes",
             BROKER,

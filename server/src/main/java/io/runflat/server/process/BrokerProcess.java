@@ -17,6 +17,7 @@ import io.runflat.server.node.BrokerNodeConfig;
 import io.runflat.storage.IoLoops;
 import io.runflat.storage.StorageConfig;
 import io.runflat.storage.memory.PageAllocator;
+import io.runflat.transport.netty.FatalErrors;
 import io.runflat.transport.netty.NettyEventLoop;
 import io.runflat.transport.netty.ThreadEventLoop;
 import io.runflat.transport.netty.UnidentifiedConnections;
@@ -58,9 +59,13 @@ final class BrokerProcess extends NodeProcess {
                 memory.budgetBytes() / 16 * directoryCount,
                 (memory.budgetBytes() - memory.getColdCacheBytes()) * directoryCount,
                 ThreadEventLoop.start("log-memory"));
-        shardLoops = IntStream.range(0, nodeConfig.identity().shardCount())
-                .mapToObj(index -> startMonitoredLoop("shard-" + index))
+        List<String> shardNames = IntStream.range(0, nodeConfig.identity().shardCount())
+                .mapToObj(index -> "shard-" + index)
                 .toList();
+        shardLoops = NettyEventLoop.startShards(
+                shardNames, Clock.SYSTEM.getCoreCount(), host.socketFamily(), FatalErrors::haltProcess);
+        monitor.ifPresent(metrics -> IntStream.range(0, shardLoops.size())
+                .forEach(index -> metrics.addEventLoop(shardNames.get(index), shardLoops.get(index))));
     }
 
     @Override
@@ -178,7 +183,7 @@ final class BrokerProcess extends NodeProcess {
             return;
         }
         int shardIndex = 0;
-        while (!shardLoops.get(shardIndex).getNettyLoop().inEventLoop()) {
+        while (!shardLoops.get(shardIndex).getNettyLoop().equals(channel.eventLoop())) {
             shardIndex++;
         }
         started.kafkaServer().acceptChannel(channel, listenerName, shardIndex);

@@ -71,7 +71,7 @@ public final class WalSubmitter {
     public long submitEntry(WalEntry entry) {
         if (openEntries.isEmpty()) {
             openSinceNanos = loop.getClock().getMonotonicNanos();
-            loop.execute(handOffTask);
+            loop.executeAtCycleEnd(handOffTask);
         }
         if (entry.header.type() == EntryHeader.Type.BATCHES) {
             lastAppendNanos = openSinceNanos;

@@ -67,7 +67,7 @@ public abstract sealed class ExecutorEventLoop implements EventLoop, AutoCloseab
         executor.shutdownGracefully(0, CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS).awaitUninterruptibly(CLOSE_TIMEOUT_MS);
     }
 
-    private void runTask(Runnable task) {
+    final void runTask(Runnable task) {
         try {
             task.run();
         } catch (Throwable error) {

@@ -34,6 +34,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     private final NettyEventLoop loop;
     private final ByteBufAllocator allocator;
     private final List<ByteBuf> queuedFrames = new ArrayList<>();
+    private final Runnable flushTask = this::flushMessages;
     private long queuedBytes;
     private @Nullable ConnectionListener listener;
     /** Null until the handshake is complete. */
@@ -42,6 +43,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     private Runnable closeAction = () -> {};
     private int protocolVersion;
     private int acceptorClusterVersion;
+    private boolean flushScheduled;
     private boolean closed;
 
     NettyConnection(NettyEventLoop loop, ByteBufAllocator allocator) {
@@ -98,6 +100,27 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
 
     @Override
     public void send(ByteBuf message) {
+        writeMessage(message);
+        flushMessages();
+    }
+
+    @Override
+    public void sendAtCycleEnd(ByteBuf message) {
+        writeMessage(message);
+        if (!flushScheduled) {
+            flushScheduled = true;
+            loop.executeAtCycleEnd(flushTask);
+        }
+    }
+
+    private void flushMessages() {
+        flushScheduled = false;
+        if (!closed && channel != null) {
+            channel.flush();
+        }
+    }
+
+    private void writeMessage(ByteBuf message) {
         if (closed) {
             message.release();
         } else if (message.readableBytes() > MAX_MESSAGE_SIZE) {
@@ -108,7 +131,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
             message.release();
             failConnection(CloseCause.FAILED);
         } else if (channel != null) {
-            channel.writeAndFlush(Frames.prependHeader(message), channel.voidPromise());
+            channel.write(Frames.prependHeader(message), channel.voidPromise());
         } else {
             queuedBytes += message.readableBytes();
             queuedFrames.add(Frames.prependHeader(message));

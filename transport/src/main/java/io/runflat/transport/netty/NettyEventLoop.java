@@ -1,29 +1,20 @@
 package io.runflat.transport.netty;
 
 import io.netty.channel.IoEventLoop;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.runflat.common.RecordStage;
 import io.runflat.common.StageLatencies;
 import java.lang.Thread.UncaughtExceptionHandler;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An event loop that also serves sockets. It uses epoll, whose timers have microsecond resolution, and elsewhere NIO,
- * which rounds them to milliseconds.
- */
+/** An event loop that also serves sockets. See {@link LoopThread} for its cycle. */
 public final class NettyEventLoop extends ExecutorEventLoop {
-    /** Sockets are polled after this much task time. Netty's default of 1 s lets a chain of tasks starve them. */
-    private static final long TASK_QUANTUM_MS = 1;
-
-    private final IoEventLoop nettyLoop;
+    private final MovableExecutor nettyLoop;
     private final SocketFamily socketFamily;
     private volatile @Nullable StageLatencies stageLatencies;
 
-    private NettyEventLoop(IoEventLoop nettyLoop, SocketFamily socketFamily, UncaughtExceptionHandler errorHandler) {
+    private NettyEventLoop(
+            MovableExecutor nettyLoop, SocketFamily socketFamily, UncaughtExceptionHandler errorHandler) {
         super(nettyLoop, errorHandler);
         this.nettyLoop = nettyLoop;
         this.socketFamily = socketFamily;
@@ -40,14 +31,28 @@ public final class NettyEventLoop extends ExecutorEventLoop {
 
     public static NettyEventLoop start(
             String threadName, SocketFamily socketFamily, UncaughtExceptionHandler errorHandler) {
-        IoEventLoop nettyLoop = new SingleThreadIoEventLoop(
-                null,
-                createThreadFactory(threadName),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
-                Integer.MAX_VALUE,
-                RejectedExecutionHandlers.reject(),
-                TASK_QUANTUM_MS);
-        return new NettyEventLoop(nettyLoop, socketFamily, errorHandler);
+        return startShards(List.of(threadName), 1, socketFamily, errorHandler).getFirst();
+    }
+
+    /**
+     * Starts one loop per name. The loops share one thread until their load needs more, up to {@code maxThreadCount}.
+     * Closing one closes all.
+     */
+    public static List<NettyEventLoop> startShards(
+            List<String> threadNames,
+            int maxThreadCount,
+            SocketFamily socketFamily,
+            UncaughtExceptionHandler errorHandler) {
+        return new LoopGroup(threadNames.size(), maxThreadCount)
+                .startThreads(threadNames, errorHandler).stream()
+                        .map(executor -> new NettyEventLoop(executor, socketFamily, errorHandler))
+                        .toList();
+    }
+
+    @Override
+    public void executeAtCycleEnd(Runnable task) {
+        assert nettyLoop.inEventLoop();
+        nettyLoop.addCycleEndTask(() -> runTask(task));
     }
 
     public IoEventLoop getNettyLoop() {

@@ -1,0 +1,5 @@
+/** Many connections over one socket. */
+@NullMarked
+package io.runflat.transport.multiplex;
+
+import org.jspecify.annotations.NullMarked;
