@@ -57,6 +57,12 @@ public final class CommittedLog {
                 .leaderEpoch();
     }
 
+    /** Returns the timestamp of the last known batch that starts at or below {@code offset}, or 0. */
+    public long findTimestampMs(long offset) {
+        Map.Entry<Long, ProducedBatch> entry = producedBatchesByOffset.floorEntry(offset);
+        return entry == null ? 0 : entry.getValue().content.timestampMs();
+    }
+
     /** Returns the highest leader epoch of a batch that was read, or -1. */
     public int getLastEpoch() {
         return endOffsetsByEpoch.isEmpty() ? -1 : endOffsetsByEpoch.lastKey();

@@ -4,15 +4,19 @@ import io.runflat.common.PartitionId;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.Partition;
 import io.runflat.simulator.check.HistoryChecker;
+import io.runflat.simulator.check.KeyValueChecker;
+import io.runflat.simulator.check.LookupChecker;
 import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
 
 /**
- * Replays one partition from random offsets on any replica. It bypasses the Kafka protocol, which serves only leaders.
+ * Replays one partition from random offsets on any replica, and looks up timestamps. It bypasses the Kafka protocol,
+ * which serves only leaders.
  */
 public final class ReplicaReader extends SimulatedClient {
     private static final long READ_INTERVAL_MS = 50;
+    private static final int LOOKUP_ONE_IN = 10;
 
     private final HistoryChecker history;
     private final String topicName;
@@ -49,6 +53,9 @@ public final class ReplicaReader extends SimulatedClient {
     }
 
     private void readBatches(SimulatedBroker target, Partition partition) {
+        if (random.nextInt(LOOKUP_ONE_IN) == 0 && !topicName.equals(KeyValueChecker.TOPIC_NAME)) {
+            lookUpTimestamp(partition);
+        }
         int maxBytes = Randomness.drawLogUniform(random, 64, 1 << 20);
         history.readWhenReady(target, partition, offset, maxBytes, nextOffset -> {
             offset = nextOffset;
@@ -56,6 +63,16 @@ public final class ReplicaReader extends SimulatedClient {
                 seekRandomly(partition.getId());
             }
         });
+    }
+
+    private void lookUpTimestamp(Partition partition) {
+        LookupChecker checker = new LookupChecker(history, partition, offset);
+        if (random.nextBoolean()) {
+            checker.checkMaximum();
+        } else {
+            checker.checkFirstMatch(history.getLog(partition.getId())
+                    .findTimestampMs(random.nextLong(partition.getHighWatermark() + 1)));
+        }
     }
 
     private void seekRandomly(PartitionId partitionId) {
