@@ -1,5 +1,7 @@
 package io.runflat.controller;
 
+import java.util.TreeSet;
+import java.util.Set;
 import io.runflat.common.ClusterTime;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
@@ -51,6 +53,10 @@ public final class Controller {
 
     private final BrokerHistories brokerHistories;
     private final WitnessTracker witnesses;
+
+    /** The brokers whose heartbeat connection has closed, which may have failed together with the active controller. */
+    private final Set<Integer> disconnectedBrokerIds = new TreeSet<>();
+
     private @Nullable ActiveController active;
 
     /** Present together with {@link #active}. */
@@ -140,6 +146,9 @@ public final class Controller {
 
     private ControllerStatus handleHeartbeat(Heartbeat heartbeat) {
         reportBrokerToLog(heartbeat);
+        if (heartbeat.broker() != null) {
+            disconnectedBrokerIds.remove(heartbeat.broker().brokerId());
+        }
         if (!isOfThisFormation(heartbeat)) {
             return status;
         }
@@ -218,6 +227,7 @@ public final class Controller {
         if (active != null) {
             active.handleDisconnect(broker.brokerId());
         }
+        disconnectedBrokerIds.add(broker.brokerId());
     }
 
     private void handleRequest(ClientMessage.Request request, ControllerResponder responder) {
@@ -313,6 +323,7 @@ public final class Controller {
         }
         active = new ActiveController(config, loop, transport, random, newWriter);
         active.start();
+        disconnectedBrokerIds.forEach(active::handleDisconnect);
         clusterTime = new ClusterTimeControl(config.witnessIntervalMs(), loop, random, committed, newWriter);
     }
 

@@ -53,6 +53,18 @@ class ControllerFailoverTest {
     }
 
     @Test
+    void fencesAtOnceABrokerThatCrashedWithThePreviousController() {
+        cluster.scheduler.runForMs(500);
+        cluster.controllerProcesses.get(FIRST_CONTROLLER).crash();
+        cluster.getBroker(1).process.crash();
+        cluster.scheduler.runForMs(50);
+        cluster.electController(SECOND_CONTROLLER);
+
+        cluster.waitUntil(() -> cluster.isFenced(1), 100);
+        assertThat(cluster.isFenced(2)).isFalse();
+    }
+
+    @Test
     void leasesEndOneDurationAfterTheQuorumsLastConfirmation() {
         cluster.scheduler.runForMs(1_000);
         cluster.log.getMember(FIRST_CONTROLLER).isolate();

@@ -1,5 +1,6 @@
 package io.runflat.controller.raft;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
 import io.runflat.controller.raft.PeerProtocol.Lane;
@@ -32,6 +33,7 @@ final class PeerServer {
     private final EventLoop loop;
     private final CheckedFunction<Request, byte[], IOException> handler;
     private final Map<Lane, ExecutorService> executors = new EnumMap<>(Lane.class);
+    private final AtomicBoolean hasClosedConnection = new AtomicBoolean();
 
     PeerServer(QuorumConfig config, EventLoop loop, CheckedFunction<Request, byte[], IOException> handler) {
         this.config = config;
@@ -58,8 +60,14 @@ final class PeerServer {
             @Override
             public void onClosed(CloseCause cause) {
                 // The connection drops the responses that are still outstanding.
+                currentServer.get().hasClosedConnection.set(true);
             }
         });
+    }
+
+    /** Returns whether a peer's connection has closed since the previous call. Thread-safe. */
+    boolean pollClosedConnection() {
+        return hasClosedConnection.getAndSet(false);
     }
 
     /** Rejects further requests and waits up to {@code timeoutMs} per lane for those that were accepted. */

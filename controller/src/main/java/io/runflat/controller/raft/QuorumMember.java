@@ -192,6 +192,7 @@ final class QuorumMember {
             throws IOException, InterruptedException {
         EntryWriter entryWriter = new EntryWriter(division, failures);
         LeaderWatchdog watchdog = new LeaderWatchdog(division, rpc, client);
+        LeaderLossDetector lossDetector = new LeaderLossDetector(config, division, client);
         // A single voter can lead before start returns.
         writer = entryWriter;
         // Ratis opens its log before it sends a request, which it can also do before start returns.
@@ -214,6 +215,10 @@ final class QuorumMember {
                 long nowMs = clock.getMonotonicMs();
                 dispatcher.publishLeader(division.getInfo());
                 watchdog.checkDiskProgress(nowMs);
+                lossDetector.checkStatuses();
+                if (peerServer.pollClosedConnection() && caughtUp) {
+                    lossDetector.requestStatuses();
+                }
                 matchIndexes = readMatchIndexes(division);
                 if (!caughtUp) {
                     checkCatchUp(recovered, nowMs);
