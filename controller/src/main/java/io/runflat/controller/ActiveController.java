@@ -208,7 +208,7 @@ final class ActiveController {
         long elapsedMs = Math.min(nowMs - lastTickMs, 2 * TICK_MS);
         lastTickMs = nowMs;
         brokers.advanceTime(elapsedMs);
-        partitions.advanceTime(elapsedMs, brokers::isUnresponsive);
+        partitions.advanceTime(elapsedMs, brokers::isUnresponsive, brokers::hasSpareCapacity);
         recoveries.advanceTime(elapsedMs);
         preferredElections.advanceTime(elapsedMs, brokers.hasUnresponsiveBroker());
         clusterVersion.advanceTime(elapsedMs);

@@ -1,5 +1,11 @@
 package io.runflat.controller;
 
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import io.runflat.common.PartitionId;
+import io.runflat.metadata.Substitute;
+import static io.runflat.metadata.Substitute.Role.RETIRING;
+import static io.runflat.metadata.Substitute.Role.TEMPORARY;
 import static io.runflat.metadata.Substitute.Role.PERMANENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,14 +14,114 @@ import org.junit.jupiter.api.Test;
 
 /** The partition is on brokers 1 to 3, in three racks. The rack of broker 3 fails. */
 class RackFailureTest extends SubstituteFixture {
+    private static final List<Integer> FAILED_IDS = List.of(3, 6, 9);
+    private static final long SUBSTITUTION_TIMEOUT_MS = 7_000;
+
     @Test
-    void withoutASpareRackEveryCommitStaysOnTheTwoOtherRacks() {
-        startCluster(9, brokerId -> "rack-" + brokerId % 3);
-        List.of(3, 6, 9).forEach(cluster::crashBroker);
+    void placesTemporarySubstituteOutsideTheLeadersRack() {
+        failRack();
+        runForMs(2_500);
+        assertThat(getSubstitutes()).isEmpty();
+
+        assertThat(waitForSubstitute()).isIn(5, 8);
+        assertThat(getSubstitutes()).extracting(Substitute::role).containsExactly(TEMPORARY);
+        assertThat(getPartition().shouldBackfill(getSubstitutes().getFirst().brokerId())).isFalse();
+    }
+
+    @Test
+    void assignsSubstitutesInSteps() {
+        startCluster(9, RackFailureTest::getRack);
+        List<PartitionId> partitionIds = IntStream.range(0, 48)
+                .mapToObj(index -> cluster.createPartition("topic" + index, 1, 2, 3))
+                .toList();
+        LongSupplier coveredCount = () -> partitionIds.stream()
+                .filter(id -> !cluster.getPartition(id).substitutes().isEmpty())
+                .count();
+        List.of(6, 9, 3).forEach(cluster::crashBroker);
+
+        cluster.waitUntil(() -> coveredCount.getAsLong() > 0, SUBSTITUTION_TIMEOUT_MS);
+        assertThat(coveredCount.getAsLong()).isLessThan(8);
+        cluster.waitUntil(() -> coveredCount.getAsLong() == partitionIds.size(), 3_500);
+    }
+
+    @Test
+    void movesSubstituteAfterEachGracePeriodInsteadOfMakingItPermanent() {
+        failRack();
+        int firstId = admitSubstitute();
         runForMs(GRACE_PERIOD_MS + 500);
 
+        int secondId = firstId == 5 ? 8 : 5;
+        assertThat(getSubstitutes())
+                .containsExactlyInAnyOrder(new Substitute(firstId, 3, RETIRING), new Substitute(secondId, 3, TEMPORARY));
+    }
+
+    @Test
+    void assignsNoSubstituteWhileTheRackReturns() {
+        failRack();
+        cluster.restartBroker(6);
+        runForMs(RETURN_DELAY_MS - 1_000);
+        cluster.restartBroker(9);
+        runForMs(RETURN_DELAY_MS - 1_000);
+
         assertThat(getSubstitutes()).isEmpty();
-        assertThat(getPartition().isr()).containsExactlyInAnyOrder(1, 2);
+    }
+
+    @Test
+    void retiresSubstituteOnceTheRackHasReturned() {
+        failRack();
+        int substituteId = admitSubstitute();
+        List.of(6, 9, 3).forEach(cluster::restartBroker);
+        runForMs(2_000);
+
+        assertThat(getSubstitutes()).containsExactly(new Substitute(substituteId, 3, RETIRING));
+    }
+
+    @Test
+    void movesSubstituteToTheRackThatReturnsWithoutItsOriginal() {
+        failRack();
+        int substituteId = admitSubstitute();
+        cluster.restartBroker(6);
+        runForMs(RETURN_DELAY_MS + 500);
+
+        assertThat(getSubstitutes())
+                .containsExactlyInAnyOrder(new Substitute(substituteId, 3, RETIRING), new Substitute(6, 3, TEMPORARY));
+    }
+
+    @Test
+    void failedRackDoesNotCountTowardTheLimitOfOutages() {
+        failRack();
+        admitSubstitute();
+        cluster.crashBroker(1);
+
+        assertThat(getPartition().findSlotSubstitute(1, TEMPORARY).brokerId()).isIn(4, 7);
+    }
+
+    /** The substitute in the rack of broker 2 does not allow a replacement of broker 2 in the leader's rack. */
+    @Test
+    void substituteInASharedRackDoesNotRelaxTheRackRule() {
+        failRack();
+        int substituteId = admitSubstitute();
+        cluster.crashBroker(substituteId == 5 ? 8 : 5);
+        cluster.crashBroker(2);
+
+        assertThat(getPartition().getSlotMembers(2)).containsExactly(2);
+    }
+
+    @Test
+    void restoresNoWritesWithinOneRack() {
+        failRack();
+        List.of(5, 8, 2).forEach(cluster::crashBroker);
+        runForMs(SUBSTITUTION_TIMEOUT_MS);
+
+        assertThat(getSubstitutes()).isEmpty();
+    }
+
+    @Test
+    void prefersASpareRack() {
+        startCluster(12, brokerId -> "rack-" + brokerId % 4);
+        List.of(7, 11, 3).forEach(cluster::crashBroker);
+
+        assertThat(waitForSubstitute()).isIn(4, 8, 12);
     }
 
     @Test
@@ -28,5 +134,25 @@ class RackFailureTest extends SubstituteFixture {
             assertThat(substitute.brokerId()).isIn(4, 8, 12);
             assertThat(substitute.role()).isEqualTo(PERMANENT);
         });
+    }
+
+    private static String getRack(int brokerId) {
+        return "rack-" + brokerId % 3;
+    }
+
+    private void failRack() {
+        startCluster(9, RackFailureTest::getRack);
+        FAILED_IDS.forEach(cluster::crashBroker);
+    }
+
+    private int waitForSubstitute() {
+        cluster.waitUntil(() -> !getSubstitutes().isEmpty(), SUBSTITUTION_TIMEOUT_MS);
+        return getSubstitutes().getFirst().brokerId();
+    }
+
+    private int admitSubstitute() {
+        int substituteId = waitForSubstitute();
+        changeIsr(List.of(1, 2, substituteId), List.of(substituteId));
+        return substituteId;
     }
 }

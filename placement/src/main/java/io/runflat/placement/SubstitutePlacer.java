@@ -1,5 +1,7 @@
 package io.runflat.placement;
 
+import java.util.function.Predicate;
+import java.util.Objects;
 import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 
 import io.runflat.metadata.BrokerInfo;
@@ -18,7 +20,7 @@ import java.util.stream.Stream;
 
 /**
  * Chooses the brokers of substitutes. A substitute never shares a rack with more of the other slots than its original
- * does, so commits span as many racks as before.
+ * does, so commits span as many racks as before. The exception is a temporary one for a rack that has failed.
  */
 public final class SubstitutePlacer {
     /** Few brokers mean few new replication peers. Four share a broker's writes at 25% more each. */
@@ -46,9 +48,37 @@ public final class SubstitutePlacer {
      * over all brokers, because each must copy a whole log. Returns {@code NO_BROKER} if no broker qualifies.
      */
     public int selectBroker(PartitionInfo partition, int slot, Role role, IntPredicate isHealthy) {
+        return selectBroker(partition, slot, role, isHealthy, broker -> keepsRackSpread(partition, slot, broker));
+    }
+
+    /**
+     * Selects the broker of a temporary substitute, in a spare rack if there is one. Otherwise it avoids the leader's
+     * rack, so that each commit that includes the leader's disk spans two racks.
+     */
+    public int selectBrokerForFailedRack(PartitionInfo partition, int slot, boolean mayShareRack, IntPredicate isHealthy) {
+        int brokerId = selectBroker(partition, slot, Role.TEMPORARY, isHealthy);
+        if (brokerId != NO_BROKER || !mayShareRack) {
+            return brokerId;
+        }
+        String leaderRack = state.getBroker(partition.leader()).rack();
+        brokerId = selectBroker(partition, slot, Role.TEMPORARY, isHealthy, broker -> !Objects.equals(broker.rack(), leaderRack));
+        return brokerId != NO_BROKER ? brokerId : selectBroker(partition, slot, Role.TEMPORARY, isHealthy, _ -> true);
+    }
+
+    /** Returns whether {@code substitute} is in the rack of an assigned replica, but not in that of its original. */
+    public boolean sharesRack(PartitionInfo partition, Substitute substitute) {
+        String rack = state.getBroker(substitute.brokerId()).rack();
+        return rack != null
+                && substitute.role() != Role.PERMANENT
+                && !rack.equals(state.getBroker(substitute.originalId()).rack())
+                && partition.getAssignedReplicas().stream()
+                        .anyMatch(id -> rack.equals(state.getBroker(id).rack()));
+    }
+
+    private int selectBroker(PartitionInfo partition, int slot, Role role, IntPredicate isHealthy, Predicate<BrokerInfo> isRackAllowed) {
         int selectedId = neighborsByBroker.computeIfAbsent(slot, this::listNeighbors).stream()
                 .filter(broker -> canHostSlot(partition, slot, broker.id())
-                        && keepsRackSpread(partition, slot, broker)
+                        && isRackAllowed.test(broker)
                         && isHealthy.test(broker.id())
                         && (partition.replicas().contains(broker.id()) || hasReplicaCapacity(broker.id())))
                 .limit(role == Role.TEMPORARY ? TEMPORARY_SPREAD : Long.MAX_VALUE)
@@ -95,10 +125,17 @@ public final class SubstitutePlacer {
                 : partition.replicas().stream()
                         .filter(id -> id != candidateId
                                 && rack.equals(state.getBroker(id).rack()))
+                        .filter(id -> !isInSharedRack(partition, id))
                         .map(partition::getSlot)
                         .filter(otherSlot -> otherSlot != slot && slots.test(otherSlot))
                         .distinct()
                         .count();
+    }
+
+    /** Such a substitute must not justify a second replica in its rack. */
+    private boolean isInSharedRack(PartitionInfo partition, int brokerId) {
+        Substitute substitute = partition.findSubstitute(brokerId);
+        return substitute != null && sharesRack(partition, substitute);
     }
 
     /** Returns the uncordoned brokers that can take a replica, in ascending distance from {@code brokerId}. */

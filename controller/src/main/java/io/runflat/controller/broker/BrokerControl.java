@@ -91,6 +91,11 @@ public final class BrokerControl {
         return Math.max(minAgeMs, getSession(brokerId).getIdleTimeMs()) < sessionTimeoutMs;
     }
 
+    /** See {@link BrokerSession#hasSpareCapacity}. */
+    public boolean hasSpareCapacity(int brokerId) {
+        return getSession(brokerId).hasSpareCapacity();
+    }
+
     public boolean hasUnresponsiveBroker() {
         return sessions.values().stream().anyMatch(BrokerSession::isUnresponsive);
     }

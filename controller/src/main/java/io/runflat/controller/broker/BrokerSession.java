@@ -29,6 +29,7 @@ public final class BrokerSession {
     private static final long APPLY_STALL_TIMEOUT_MS = 10_000;
 
     private static final long WAL_STALL_TIMEOUT_MS = 2_000;
+    private static final int MAX_SPARE_LOOP_USAGE_PERCENT = 70;
 
     private final Map<DirectoryId, ProgressTimer> durableSequences = new HashMap<>();
     private final ProgressTimer receivedVersion = new ProgressTimer();
@@ -106,6 +107,11 @@ public final class BrokerSession {
     @Nullable
     HealthReport getHealthReport() {
         return healthReport;
+    }
+
+    /** Returns whether the broker has reported that its busiest event loop can take more work. */
+    boolean hasSpareCapacity() {
+        return healthReport != null && healthReport.loopUsagePercent() < MAX_SPARE_LOOP_USAGE_PERCENT;
     }
 
     ImpairmentHistory getImpairmentHistory() {

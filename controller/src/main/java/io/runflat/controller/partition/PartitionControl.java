@@ -235,9 +235,9 @@ public final class PartitionControl {
     }
 
     /** An unresponsive leader keeps its partitions until it is fenced; see {@link PreferredElections#advanceTime}. */
-    public void advanceTime(long elapsedMs, IntPredicate isBrokerUnresponsive) {
+    public void advanceTime(long elapsedMs, IntPredicate isBrokerUnresponsive, IntPredicate hasSpareCapacity) {
         applyClusterVersion();
-        substitutes.advanceTime(elapsedMs);
+        substitutes.advanceTime(elapsedMs, hasSpareCapacity);
         List<PartitionId> expired = new ArrayList<>();
         handovers.forEach((partitionId, handover) -> {
             if (isDeferrable(state.findPartition(partitionId))) {

@@ -1,5 +1,6 @@
 package io.runflat.controller.partition;
 
+import java.util.function.IntPredicate;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.FlappingBackoff;
 import io.runflat.metadata.BrokerInfo;
@@ -124,7 +125,7 @@ final class ReplicaOutages {
     }
 
     /** Counts the brokers with an outage within the grace period whose condition is {@code condition} or worse. */
-    long countRecentlyAffectedBrokers(ReplicaCondition condition) {
+    long countRecentlyAffectedBrokers(ReplicaCondition condition, IntPredicate isExempt) {
         return outages.entrySet().stream()
                 .filter(entry -> {
                     Outage outage = entry.getValue();
@@ -135,6 +136,7 @@ final class ReplicaOutages {
                 })
                 .map(entry -> entry.getKey().brokerId())
                 .distinct()
+                .filter(brokerId -> !isExempt.test(brokerId))
                 .count();
     }
 }

@@ -1,5 +1,6 @@
 package io.runflat.controller.partition;
 
+import java.util.function.IntPredicate;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
@@ -30,6 +31,7 @@ final class SubstituteControl {
     private final LeadershipPolicy leadership;
     private final BiConsumer<PartitionId, PartitionChange> changeWriter;
     private final ReplicaOutages outages;
+    private final RackOutages rackOutages;
     private final LaggingReplicas laggingReplicas;
     private Set<Integer> replacedBrokerIds = Set.of();
     private int affectedPartitionCount;
@@ -45,32 +47,35 @@ final class SubstituteControl {
         this.leadership = leadership;
         this.changeWriter = changeWriter;
         this.outages = new ReplicaOutages(config, state);
+        this.rackOutages = new RackOutages(config, state);
         this.laggingReplicas = new LaggingReplicas(config, state);
     }
 
-    void advanceTime(long elapsedMs) {
+    void advanceTime(long elapsedMs, IntPredicate hasSpareCapacity) {
         passAgeMs += elapsedMs;
         if (passAgeMs >= Math.max(MIN_PASS_INTERVAL_MS, affectedPartitionCount / PARTITIONS_PER_INTERVAL_MS)) {
-            reconcilePartitions();
+            reconcilePartitions(hasSpareCapacity);
         }
     }
 
     void handleBrokerChange() {
         if (affectedPartitionCount <= MAX_IMMEDIATE_PARTITION_COUNT) {
-            reconcilePartitions();
+            reconcilePartitions(/* hasSpareCapacity= */ _ -> false);
         }
     }
 
-    private void reconcilePartitions() {
-        outages.advanceTime(passAgeMs);
-        laggingReplicas.advanceTime(passAgeMs);
+    private void reconcilePartitions(IntPredicate hasSpareCapacity) {
+        long elapsedMs = passAgeMs;
         passAgeMs = 0;
+        outages.advanceTime(elapsedMs);
+        rackOutages.advanceTime(elapsedMs);
+        laggingReplicas.advanceTime(elapsedMs);
         Map<PartitionId, PartitionInfo> partitions = collectAffectedPartitions();
         affectedPartitionCount = partitions.size();
-        SubstitutePolicy policy = new SubstitutePolicy(config, state, outages, leadership, partitions.values());
+        SubstitutePolicy policy = new SubstitutePolicy(config, state, outages, rackOutages, leadership, partitions.values(), hasSpareCapacity, elapsedMs);
         partitions.forEach((partitionId, partition) -> {
             PartitionChange change = new PartitionChange(partition);
-            policy.applyPolicy(change, laggingReplicas.findOverdueBrokerIds(partitionId, partition));
+            policy.applyPolicy(partitionId, change, laggingReplicas.findOverdueBrokerIds(partitionId, partition));
             if (change.hasChanges()) {
                 changeWriter.accept(partitionId, change);
             }

@@ -1,5 +1,7 @@
 package io.runflat.controller.partition;
 
+import io.runflat.common.PartitionId;
+import java.util.function.IntPredicate;
 import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 
 import io.runflat.common.CodeProbes;
@@ -41,6 +43,8 @@ final class SubstitutePolicy {
     private final ReplicaOutages outages;
     private final LeadershipPolicy leadership;
     private final SubstitutePlacer placer;
+    private final RackOutages rackOutages;
+    private final RackSubstitutes rackSubstitutes;
     private final int brokerLimit;
     private final Map<ReplicaCondition, Long> affectedBrokerCounts = new EnumMap<>(ReplicaCondition.class);
 
@@ -59,13 +63,18 @@ final class SubstitutePolicy {
             SubstituteConfig config,
             MetadataState state,
             ReplicaOutages outages,
+            RackOutages rackOutages,
             LeadershipPolicy leadership,
-            Collection<PartitionInfo> partitions) {
+            Collection<PartitionInfo> partitions,
+            IntPredicate hasSpareCapacity,
+            long elapsedMs) {
         this.config = config;
         this.state = state;
         this.outages = outages;
         this.leadership = leadership;
         this.placer = new SubstitutePlacer(state, partitions);
+        this.rackOutages = rackOutages;
+        this.rackSubstitutes = new RackSubstitutes(config, state, rackOutages, placer, hasSpareCapacity, partitions.size(), elapsedMs);
         this.brokerLimit = Math.max(MIN_SUBSTITUTION_LIMIT, state.getBrokers().size() / BROKERS_PER_SUBSTITUTION);
         for (PartitionInfo partition : partitions) {
             partition.getAssignedReplicas().forEach(slot -> recordSlot(partition, slot));
@@ -106,10 +115,10 @@ final class SubstitutePolicy {
     }
 
     /** The replicas on {@code laggingBrokerIds} look healthy, but have been outside the ISR beyond the grace period. */
-    void applyPolicy(PartitionChange change, Set<Integer> laggingBrokerIds) {
+    void applyPolicy(PartitionId partitionId, PartitionChange change, Set<Integer> laggingBrokerIds) {
         for (int slot : change.getPrevious().getAssignedReplicas()) {
             updatePermanentSubstitute(change, slot, laggingBrokerIds.contains(slot));
-            updateTemporarySubstitute(change, slot);
+            updateTemporarySubstitute(partitionId, change, slot);
         }
         for (int slot : change.getPrevious().getAssignedReplicas()) {
             if (reassignLostSlot(change, slot)) {
@@ -215,7 +224,7 @@ final class SubstitutePolicy {
                 || isCordoned(permanent.brokerId());
     }
 
-    private void updateTemporarySubstitute(PartitionChange change, int slot) {
+    private void updateTemporarySubstitute(PartitionId partitionId, PartitionChange change, int slot) {
         PartitionInfo partition = change.getCurrent();
         int ownerId = partition.getSlotOwner(slot);
         Substitute temporary = partition.findSlotSubstitute(slot, Role.TEMPORARY);
@@ -223,24 +232,48 @@ final class SubstitutePolicy {
             boolean isUsable = getCondition(partition, temporary.brokerId()) == ReplicaCondition.HEALTHY
                     && !isCordoned(temporary.brokerId());
             if (isUsable && !isReturnDue(partition, ownerId)) {
+                moveSubstitute(partitionId, change, temporary);
                 return;
             }
             retireSubstitute(change, temporary);
         }
         if (getCondition(partition, ownerId).needsSubstitute()
                 && canAddSubstitute(change, slot)
-                && isWithinLimit(partition, ownerId)
-                && addSubstitute(change, slot, Role.TEMPORARY)
+                && ((isWithinLimit(partition, ownerId) && addSubstitute(change, slot, Role.TEMPORARY))
+                        || addRackSubstitute(change, slot, rackSubstitutes.selectBroker(change.getCurrent(), slot)))
                 && coveredBrokerIds.add(ownerId)) {
             LOG.info("Assigning substitutes to replicas of broker {}: {}", ownerId, getCondition(partition, ownerId));
         }
     }
 
-    /** Outages with a better condition do not count, so that degraded disks cannot leave a crash uncovered. */
+    private void moveSubstitute(PartitionId partitionId, PartitionChange change, Substitute temporary) {
+        int slot = temporary.originalId();
+        if (canAddSubstitute(change, slot)
+                && addRackSubstitute(change, slot, rackSubstitutes.selectSuccessor(partitionId, change.getCurrent(), temporary))) {
+            retireSubstitute(change, temporary);
+        }
+    }
+
+    /** Returns false if {@code brokerId} is {@code NO_BROKER}. */
+    private static boolean addRackSubstitute(PartitionChange change, int slot, int brokerId) {
+        if (brokerId != NO_BROKER) {
+            CodeProbes.recordHit("controller.rack_substitute");
+            change.putSubstitute(new Substitute(brokerId, slot, Role.TEMPORARY));
+        }
+        return brokerId != NO_BROKER;
+    }
+
+    /**
+     * Outages with a better condition do not count, so that degraded disks cannot leave a crash uncovered. Nor do those
+     * of a failed rack, which gets only {@link RackSubstitutes}.
+     */
     private boolean isWithinLimit(PartitionInfo partition, int ownerId) {
+        if (rackOutages.isInSharedOutage(ownerId)) {
+            return false;
+        }
         return coveredBrokerIds.contains(ownerId)
                 || affectedBrokerCounts.computeIfAbsent(
-                                getCondition(partition, ownerId), outages::countRecentlyAffectedBrokers)
+                                getCondition(partition, ownerId), condition -> outages.countRecentlyAffectedBrokers(condition, rackOutages::isInSharedOutage))
                         <= brokerLimit;
     }
 
