@@ -1,7 +1,5 @@
 package io.runflat.controller;
 
-import java.util.TreeSet;
-import java.util.Set;
 import io.runflat.common.ClusterTime;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
@@ -26,6 +24,8 @@ import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataState;
 import io.runflat.transport.Transport;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;

@@ -69,6 +69,25 @@ class QuorumElectionTest {
     }
 
     @Test
+    void rejectsForcedElectionWhileRunningMembersCanEndTheElection() {
+        cluster.crashBroker(1);
+        reportOffset(2, 10);
+        var target = new ElectLeadersRequest.Target(partitionId, getPartition().leaderEpoch());
+        var request = new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, List.of(target), false);
+
+        assertThat(cluster.send(request).results().getFirst().outcome().error())
+                .isEqualTo(ControllerError.ELECTION_NOT_NEEDED);
+        assertThat(AwaitedReplicas.findAwaitedBrokers(
+                        getPartition(), cluster.getImage().brokers()))
+                .isEmpty();
+
+        cluster.crashBroker(3);
+        assertThat(cluster.send(request).results().getFirst().mayLoseRecords()).isTrue();
+        assertThat(getPartition().leader()).isEqualTo(2);
+        assertThat(getPartition().commitRule()).isEqualTo(CommitRule.ALL_MEMBERS);
+    }
+
+    @Test
     void electsAtOnceAfterTheLeaderHasConfirmedTheRemainingMembers() {
         cluster.crashBroker(2);
         assertThat(cluster.sendProposal(partitionId, Action.CONFIRM_COMMIT_RULE, 1, 3))

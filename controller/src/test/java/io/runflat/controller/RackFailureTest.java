@@ -1,15 +1,15 @@
 package io.runflat.controller;
 
-import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
-import io.runflat.common.PartitionId;
-import io.runflat.metadata.Substitute;
+import static io.runflat.metadata.Substitute.Role.PERMANENT;
 import static io.runflat.metadata.Substitute.Role.RETIRING;
 import static io.runflat.metadata.Substitute.Role.TEMPORARY;
-import static io.runflat.metadata.Substitute.Role.PERMANENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.PartitionId;
+import io.runflat.metadata.Substitute;
 import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The partition is on brokers 1 to 3, in three racks. The rack of broker 3 fails. */
@@ -25,7 +25,8 @@ class RackFailureTest extends SubstituteFixture {
 
         assertThat(waitForSubstitute()).isIn(5, 8);
         assertThat(getSubstitutes()).extracting(Substitute::role).containsExactly(TEMPORARY);
-        assertThat(getPartition().shouldBackfill(getSubstitutes().getFirst().brokerId())).isFalse();
+        assertThat(getPartition().shouldBackfill(getSubstitutes().getFirst().brokerId()))
+                .isFalse();
     }
 
     @Test
@@ -52,7 +53,8 @@ class RackFailureTest extends SubstituteFixture {
 
         int secondId = firstId == 5 ? 8 : 5;
         assertThat(getSubstitutes())
-                .containsExactlyInAnyOrder(new Substitute(firstId, 3, RETIRING), new Substitute(secondId, 3, TEMPORARY));
+                .containsExactlyInAnyOrder(
+                        new Substitute(firstId, 3, RETIRING), new Substitute(secondId, 3, TEMPORARY));
     }
 
     @Test

@@ -8,7 +8,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the replicas whose answers a recovery election needs. */
+/** Finds the replicas whose answers an election needs. */
 public final class AwaitedReplicas {
     private AwaitedReplicas() {}
 
@@ -25,6 +25,20 @@ public final class AwaitedReplicas {
                 .toList();
     }
 
+    /** Returns the available ISR members if their replies suffice to end a quorum election, and otherwise none. */
+    public static List<Integer> findSufficientMembers(
+            PartitionInfo partition, IntFunction<@Nullable BrokerInfo> findBroker) {
+        List<Integer> availableIds = partition.isr().stream()
+                .filter(brokerId -> {
+                    BrokerInfo broker = findBroker.apply(brokerId);
+                    return broker != null
+                            && ReplicaCondition.evaluateReplica(broker, partition.getDirectoryId(brokerId))
+                                    != ReplicaCondition.UNAVAILABLE;
+                })
+                .toList();
+        return partition.isInQuorumElection() && partition.isElectionQuorum(availableIds) ? availableIds : List.of();
+    }
+
     /**
      * Returns the brokers that must start, or restore a failed directory, for a recovery election to continue. A
      * superseded replica is named only if no other is absent, since the election then lacks intact responses.
@@ -34,6 +48,9 @@ public final class AwaitedReplicas {
             return List.of();
         }
         IntFunction<@Nullable BrokerInfo> findBroker = brokers::get;
+        if (!findSufficientMembers(partition, findBroker).isEmpty()) {
+            return List.of();
+        }
         IntPredicate isStopped = brokerId -> {
             BrokerInfo broker = findBroker.apply(brokerId);
             return broker != null && (broker.fenced() || broker.shuttingDown());

@@ -6,6 +6,7 @@ import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -198,6 +199,16 @@ public record PartitionInfo(
     /** Returns the lowest number of slots with which {@link CommitRule#QUORUM} may have committed a record. */
     public int getElectionQuorumSize() {
         return Math.max(MIN_QUORUM_SIZE, recoveryMinInsyncReplicas);
+    }
+
+    /** Returns whether {@code brokerIds} includes an ISR member, and a member of every quorum of the voters. */
+    public boolean isElectionQuorum(List<Integer> brokerIds) {
+        long otherSlotCount = getVoters().stream()
+                .filter(brokerId -> !brokerIds.contains(brokerId))
+                .map(this::getSlot)
+                .distinct()
+                .count();
+        return !Collections.disjoint(brokerIds, isr) && otherSlotCount < getElectionQuorumSize();
     }
 
     /** Returns whether the replies of running ISR members may end the current election. */

@@ -1,7 +1,5 @@
 package io.runflat.placement;
 
-import java.util.function.Predicate;
-import java.util.Objects;
 import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 
 import io.runflat.metadata.BrokerInfo;
@@ -14,7 +12,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -55,13 +55,15 @@ public final class SubstitutePlacer {
      * Selects the broker of a temporary substitute, in a spare rack if there is one. Otherwise it avoids the leader's
      * rack, so that each commit that includes the leader's disk spans two racks.
      */
-    public int selectBrokerForFailedRack(PartitionInfo partition, int slot, boolean mayShareRack, IntPredicate isHealthy) {
+    public int selectBrokerForFailedRack(
+            PartitionInfo partition, int slot, boolean mayShareRack, IntPredicate isHealthy) {
         int brokerId = selectBroker(partition, slot, Role.TEMPORARY, isHealthy);
         if (brokerId != NO_BROKER || !mayShareRack) {
             return brokerId;
         }
         String leaderRack = state.getBroker(partition.leader()).rack();
-        brokerId = selectBroker(partition, slot, Role.TEMPORARY, isHealthy, broker -> !Objects.equals(broker.rack(), leaderRack));
+        brokerId = selectBroker(
+                partition, slot, Role.TEMPORARY, isHealthy, broker -> !Objects.equals(broker.rack(), leaderRack));
         return brokerId != NO_BROKER ? brokerId : selectBroker(partition, slot, Role.TEMPORARY, isHealthy, _ -> true);
     }
 
@@ -75,7 +77,8 @@ public final class SubstitutePlacer {
                         .anyMatch(id -> rack.equals(state.getBroker(id).rack()));
     }
 
-    private int selectBroker(PartitionInfo partition, int slot, Role role, IntPredicate isHealthy, Predicate<BrokerInfo> isRackAllowed) {
+    private int selectBroker(
+            PartitionInfo partition, int slot, Role role, IntPredicate isHealthy, Predicate<BrokerInfo> isRackAllowed) {
         int selectedId = neighborsByBroker.computeIfAbsent(slot, this::listNeighbors).stream()
                 .filter(broker -> canHostSlot(partition, slot, broker.id())
                         && isRackAllowed.test(broker)

@@ -42,13 +42,15 @@ record ElectionWait(String topic, int partition, Cause cause, String description
         List<Integer> pendingIds = new ArrayList<>();
         List<Integer> awaitedIds =
                 AwaitedReplicas.findAwaitedBrokers(partition.info(), image.brokers(), searchAwaitedIds);
-        List<Integer> unrepliedIds = partition.info().replicas().stream()
-                .filter(brokerId -> !repliedIds.contains(brokerId))
-                .toList();
+        List<Integer> sufficientIds = AwaitedReplicas.findSufficientMembers(partition.info(), image.brokers()::get);
+        List<Integer> unrepliedIds = (sufficientIds.isEmpty() ? partition.info().replicas() : sufficientIds)
+                .stream().filter(brokerId -> !repliedIds.contains(brokerId)).toList();
         // Without an awaited broker, the election can still need the reply of a revoked replica.
         for (int brokerId : awaitedIds.isEmpty() ? unrepliedIds : awaitedIds) {
             BrokerInfo broker = image.brokers().get(brokerId);
-            if (broker == null || broker.fenced() || broker.shuttingDown()) {
+            if (sufficientIds.contains(brokerId)) {
+                pendingIds.add(brokerId);
+            } else if (broker == null || broker.fenced() || broker.shuttingDown()) {
                 stoppedIds.add(brokerId);
             } else {
                 (broker.hasFailedDirectory() ? failedIds : pendingIds).add(brokerId);

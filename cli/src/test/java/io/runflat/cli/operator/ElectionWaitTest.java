@@ -15,6 +15,7 @@ import io.runflat.control.protocol.DescribeQuorumRequest.DivergentLog;
 import io.runflat.control.protocol.DescribeQuorumRequest.ElectionStatus;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.CommitRule;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
@@ -41,9 +42,31 @@ class ElectionWaitTest {
     /** Null outside a log search. */
     private List<Integer> searchAwaitedIds;
 
+    private List<Integer> isr = List.of();
+
     @BeforeEach
     void registerBrokers() {
         List.of(1, 2, 3).forEach(brokerId -> putBroker(brokerId, false, DirectoryHealth.HEALTHY));
+    }
+
+    @Test
+    void offersNoCommandWhileRunningMembersCanEndAQuorumElection() {
+        isr = List.of(1, 2, 3);
+        putBroker(1, true, DirectoryHealth.HEALTHY);
+
+        ElectionWait wait = describeWait(createElection(List.of(2), List.of()));
+        assertThat(wait.description()).isEqualTo("The running brokers [3] have not reported their logs yet.");
+        assertThat(wait.commands()).isEmpty();
+    }
+
+    @Test
+    void namesBothFailedMembersOfAQuorumElectionAndTheCommand() {
+        isr = List.of(1, 2, 3);
+        List.of(1, 3).forEach(brokerId -> putBroker(brokerId, true, DirectoryHealth.HEALTHY));
+
+        ElectionWait wait = describeWait(createElection(List.of(2), List.of()));
+        assertThat(wait.description()).startsWith("Start brokers [1, 3].");
+        assertThat(wait.commands()).containsExactly(COMMAND);
     }
 
     @Test
@@ -156,7 +179,7 @@ class ElectionWaitTest {
                 List.of(1, 2, 3),
                 Stream.of(1, 2, 3).map(DirectoryId::new).toList(),
                 List.of(),
-                List.of(),
+                isr,
                 PartitionInfo.NO_BROKER,
                 LEADER_EPOCH,
                 0,
@@ -165,7 +188,12 @@ class ElectionWaitTest {
                 PartitionInfo.NO_BROKER,
                 /* recovering= */ true,
                 /* forcedElectionEpoch= */ searchAwaitedIds == null ? -1 : LEADER_EPOCH + 1,
-                List.of());
+                List.of(),
+                null,
+                null,
+                null,
+                null,
+                CommitRule.QUORUM);
         var topic = new TopicInfo(PARTITION_ID.topicId(), "events", TopicConfig.DEFAULT, List.of(info));
         return new ClusterImage(
                 1, 1, brokers, new TreeMap<>(Map.of(topic.id(), topic)), new TreeMap<>(Map.of(topic.name(), topic)));

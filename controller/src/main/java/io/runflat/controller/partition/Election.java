@@ -101,6 +101,10 @@ final class Election {
         }
     }
 
+    boolean hasReply(int brokerId) {
+        return reports.containsKey(brokerId);
+    }
+
     /** Requires a reply of {@code brokerId}. See {@link Reply#wasInIsr}. */
     boolean wasInIsr(int brokerId) {
         return Objects.requireNonNull(reports.get(brokerId)).wasInIsr();

@@ -80,14 +80,7 @@ final class QuorumElection {
                 .filter(reply -> LOG_ORDER.compare(reply, candidate) <= 0)
                 .map(Candidate::brokerId)
                 .toList();
-        long otherSlotCount = partition.getVoters().stream()
-                .filter(brokerId -> !supporterIds.contains(brokerId))
-                .map(partition::getSlot)
-                .distinct()
-                .count();
-        return candidate.condition() != ReplicaCondition.UNAVAILABLE
-                && !Collections.disjoint(supporterIds, partition.isr())
-                && otherSlotCount < partition.getElectionQuorumSize();
+        return candidate.condition() != ReplicaCondition.UNAVAILABLE && partition.isElectionQuorum(supporterIds);
     }
 
     private static boolean containsBroker(List<Candidate> candidates, int brokerId) {

@@ -49,7 +49,8 @@ final class RackOutages {
                 .filter(broker -> broker.rack() != null)
                 .collect(Collectors.groupingBy(broker -> Objects.requireNonNull(broker.rack())));
         outagesByRack.keySet().retainAll(brokersByRack.keySet());
-        brokersByRack.forEach((rack, brokers) -> outagesByRack.compute(rack, (_, outage) -> updateOutage(outage, brokers)));
+        brokersByRack.forEach(
+                (rack, brokers) -> outagesByRack.compute(rack, (_, outage) -> updateOutage(outage, brokers)));
     }
 
     private @Nullable Outage updateOutage(@Nullable Outage outage, List<BrokerInfo> brokers) {

@@ -10,6 +10,7 @@ import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.control.protocol.ReportPositionsRequest.Reply;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.controller.validation.RejectionException;
+import io.runflat.metadata.AwaitedReplicas;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import java.util.ArrayList;
@@ -136,8 +137,18 @@ public final class RecoveryElections {
             throw new RejectionException(
                     ControllerError.ELECTION_NOT_NEEDED, "Broker " + partition.leader() + " leads");
         }
+        Election election = getElection(target.partitionId(), partition);
+        List<Integer> pendingIds = AwaitedReplicas.findSufficientMembers(partition, state::findBroker).stream()
+                .filter(brokerId -> !election.hasReply(brokerId))
+                .toList();
+        if (!pendingIds.isEmpty()) {
+            throw new RejectionException(
+                    ControllerError.ELECTION_NOT_NEEDED,
+                    "The election ends without a loss once the running brokers " + pendingIds
+                            + " have reported their logs");
+        }
         searchProgress.updateVersions();
-        return new ForcedElection(getElection(target.partitionId(), partition), partition, getPolicy(partition))
+        return new ForcedElection(election, partition, getPolicy(partition))
                 .electLeader(partitions, target.brokerId(), dryRun);
     }
 

@@ -1,6 +1,5 @@
 package io.runflat.controller.partition;
 
-import java.util.function.IntPredicate;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.FlappingBackoff;
 import io.runflat.metadata.BrokerInfo;
@@ -8,6 +7,7 @@ import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.ReplicaCondition;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

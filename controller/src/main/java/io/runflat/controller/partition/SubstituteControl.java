@@ -1,6 +1,5 @@
 package io.runflat.controller.partition;
 
-import java.util.function.IntPredicate;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,7 +72,8 @@ final class SubstituteControl {
         laggingReplicas.advanceTime(elapsedMs);
         Map<PartitionId, PartitionInfo> partitions = collectAffectedPartitions();
         affectedPartitionCount = partitions.size();
-        SubstitutePolicy policy = new SubstitutePolicy(config, state, outages, rackOutages, leadership, partitions.values(), hasSpareCapacity, elapsedMs);
+        SubstitutePolicy policy = new SubstitutePolicy(
+                config, state, outages, rackOutages, leadership, partitions.values(), hasSpareCapacity, elapsedMs);
         partitions.forEach((partitionId, partition) -> {
             PartitionChange change = new PartitionChange(partition);
             policy.applyPolicy(partitionId, change, laggingReplicas.findOverdueBrokerIds(partitionId, partition));

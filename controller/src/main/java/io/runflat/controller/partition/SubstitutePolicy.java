@@ -1,11 +1,10 @@
 package io.runflat.controller.partition;
 
-import io.runflat.common.PartitionId;
-import java.util.function.IntPredicate;
 import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
+import io.runflat.common.PartitionId;
 import io.runflat.controller.partition.ReplicaOutages.Outage;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
@@ -19,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,7 +74,8 @@ final class SubstitutePolicy {
         this.leadership = leadership;
         this.placer = new SubstitutePlacer(state, partitions);
         this.rackOutages = rackOutages;
-        this.rackSubstitutes = new RackSubstitutes(config, state, rackOutages, placer, hasSpareCapacity, partitions.size(), elapsedMs);
+        this.rackSubstitutes =
+                new RackSubstitutes(config, state, rackOutages, placer, hasSpareCapacity, partitions.size(), elapsedMs);
         this.brokerLimit = Math.max(MIN_SUBSTITUTION_LIMIT, state.getBrokers().size() / BROKERS_PER_SUBSTITUTION);
         for (PartitionInfo partition : partitions) {
             partition.getAssignedReplicas().forEach(slot -> recordSlot(partition, slot));
@@ -249,7 +250,8 @@ final class SubstitutePolicy {
     private void moveSubstitute(PartitionId partitionId, PartitionChange change, Substitute temporary) {
         int slot = temporary.originalId();
         if (canAddSubstitute(change, slot)
-                && addRackSubstitute(change, slot, rackSubstitutes.selectSuccessor(partitionId, change.getCurrent(), temporary))) {
+                && addRackSubstitute(
+                        change, slot, rackSubstitutes.selectSuccessor(partitionId, change.getCurrent(), temporary))) {
             retireSubstitute(change, temporary);
         }
     }
@@ -273,7 +275,9 @@ final class SubstitutePolicy {
         }
         return coveredBrokerIds.contains(ownerId)
                 || affectedBrokerCounts.computeIfAbsent(
-                                getCondition(partition, ownerId), condition -> outages.countRecentlyAffectedBrokers(condition, rackOutages::isInSharedOutage))
+                                getCondition(partition, ownerId),
+                                condition ->
+                                        outages.countRecentlyAffectedBrokers(condition, rackOutages::isInSharedOutage))
                         <= brokerLimit;
     }
 

@@ -59,22 +59,26 @@ final class LeaderLossDetector {
         if (lastEntry != null
                 && division.getInfo().getCurrentTerm() == term
                 && !statuses.containsKey(leaderId)
-                && isSuccessor(config.nodeId(), term, Positions.fromTermIndex(lastEntry), statuses, config.voters().size())) {
+                && isSuccessor(
+                        config.nodeId(),
+                        term,
+                        Positions.fromTermIndex(lastEntry),
+                        statuses,
+                        config.voters().size())) {
             startElection(lastEntry);
         }
     }
 
     /**
-     * Returns whether a majority is reachable in {@code term}, and {@code nodeId} has its longest log. The lowest ID wins
-     * a tie, so that the votes do not split.
+     * Returns whether a majority is reachable in {@code term}, and {@code nodeId} has its longest log. The lowest ID
+     * wins a tie, so that the votes do not split.
      */
     static boolean isSuccessor(
             int nodeId, long term, Position position, Map<Integer, MemberStatus> peerStatuses, int voterCount) {
         Map<Integer, Position> positions = new TreeMap<>(Map.of(nodeId, position));
         peerStatuses.forEach((peerId, status) -> positions.put(peerId, status.lastPosition()));
-        Comparator<Map.Entry<Integer, Position>> order =
-                Map.Entry.<Integer, Position>comparingByValue(Positions.ORDER)
-                        .thenComparing(Map.Entry.comparingByKey(Comparator.reverseOrder()));
+        Comparator<Map.Entry<Integer, Position>> order = Map.Entry.<Integer, Position>comparingByValue(Positions.ORDER)
+                .thenComparing(Map.Entry.comparingByKey(Comparator.reverseOrder()));
         return positions.size() > voterCount / 2
                 && peerStatuses.values().stream().allMatch(status -> status.term() == term)
                 && positions.entrySet().stream().max(order).orElseThrow().getKey() == nodeId;
