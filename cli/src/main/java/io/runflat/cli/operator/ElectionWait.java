@@ -7,6 +7,7 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,18 +37,18 @@ record ElectionWait(String topic, int partition, Cause cause, String description
             List<Integer> searchAwaitedIds,
             @Nullable ElectionStatus status,
             String connectionArguments) {
+        Map<Integer, BrokerInfo> brokers = image.brokers();
         List<Integer> repliedIds = status == null ? List.of() : status.repliedBrokers();
         List<Integer> stoppedIds = new ArrayList<>();
         List<Integer> failedIds = new ArrayList<>();
         List<Integer> pendingIds = new ArrayList<>();
-        List<Integer> awaitedIds =
-                AwaitedReplicas.findAwaitedBrokers(partition.info(), image.brokers(), searchAwaitedIds);
-        List<Integer> sufficientIds = AwaitedReplicas.findSufficientMembers(partition.info(), image.brokers()::get);
+        List<Integer> awaitedIds = AwaitedReplicas.findAwaitedBrokers(partition.info(), brokers, searchAwaitedIds);
+        List<Integer> sufficientIds = AwaitedReplicas.findSufficientMembers(partition.info(), brokers::get);
         List<Integer> unrepliedIds = (sufficientIds.isEmpty() ? partition.info().replicas() : sufficientIds)
                 .stream().filter(brokerId -> !repliedIds.contains(brokerId)).toList();
         // Without an awaited broker, the election can still need the reply of a revoked replica.
         for (int brokerId : awaitedIds.isEmpty() ? unrepliedIds : awaitedIds) {
-            BrokerInfo broker = image.brokers().get(brokerId);
+            BrokerInfo broker = brokers.get(brokerId);
             if (sufficientIds.contains(brokerId)) {
                 pendingIds.add(brokerId);
             } else if (broker == null || broker.fenced() || broker.shuttingDown()) {

@@ -55,10 +55,9 @@ final class RackOutages {
 
     private @Nullable Outage updateOutage(@Nullable Outage outage, List<BrokerInfo> brokers) {
         long fencedCount = brokers.stream().filter(BrokerInfo::fenced).count();
-        boolean isUnchanged = outage != null && outage.fencedCount() == fencedCount;
-        Outage updated = new Outage(brokers.size(), fencedCount, isUnchanged ? outage.changeTimeMs() : timeMs);
-        boolean isReturning =
-                outage != null && fencedCount > 0 && timeMs - updated.changeTimeMs() < config.returnDelayMs();
+        long changeTimeMs = outage != null && outage.fencedCount() == fencedCount ? outage.changeTimeMs() : timeMs;
+        Outage updated = new Outage(brokers.size(), fencedCount, changeTimeMs);
+        boolean isReturning = outage != null && fencedCount > 0 && timeMs - changeTimeMs < config.returnDelayMs();
         return updated.isComplete() || isReturning ? updated : null;
     }
 

@@ -41,5 +41,7 @@ public enum FaultType {
     PREFERRED_ELECTION,
     COMMIT_RULE_CHANGE,
     /** A leader crashes while one ISR member lacks its last records, and perhaps just after the other was removed. */
-    LAGGING_FAILOVER
+    LAGGING_FAILOVER,
+    /** The brokers of one rack crash for long enough to get substitutes in the other racks. */
+    RACK_FAILURE
 }

@@ -21,6 +21,8 @@ final class ProcessFaults {
     /** Beyond the retention of committed offsets and the expiration time of producers. */
     private static final int MAX_CLOCK_OFFSET_MS = 20 * 24 * 3_600_000;
 
+    private static final int MIN_RACK_DOWNTIME_MS = 3_000;
+
     private final SimulatedCluster cluster;
     private final FaultTimer timer;
     private final RandomGenerator random;
@@ -34,6 +36,19 @@ final class ProcessFaults {
     void crashBroker() {
         Randomness.pickElement(random, cluster.getBrokers())
                 .terminateProcess(Termination.CRASH, timer.drawDurationMs());
+    }
+
+    /**
+     * Without racks, or while any broker is down, it does nothing: the other racks must be able to take substitutes.
+     */
+    void crashRack() {
+        String rack = Randomness.pickElement(random, cluster.getBrokers()).findRack();
+        if (rack != null && cluster.getBrokers().stream().allMatch(SimulatedBroker::isRunning)) {
+            int downtimeMs = random.nextInt(MIN_RACK_DOWNTIME_MS, 2 * MIN_RACK_DOWNTIME_MS);
+            cluster.getBrokers().stream()
+                    .filter(broker -> rack.equals(broker.findRack()))
+                    .forEach(broker -> broker.terminateProcess(Termination.CRASH, downtimeMs + timer.drawDurationMs()));
+        }
     }
 
     void crashController() {

@@ -187,6 +187,7 @@ public final class SimulatedFaultInjector {
             case REASSIGNMENT -> admin.reassignPartition();
             case MIN_ISR_CHANGE -> admin.changeMinInsyncReplicas();
             case PREFERRED_ELECTION -> admin.electPreferredLeader();
+            case RACK_FAILURE -> processFaults.crashRack();
             case COMMIT_RULE_CHANGE -> admin.changeCommitRule();
             case LAGGING_FAILOVER -> failoverFaults.crashLeaderOfLaggingFollower();
         }
