@@ -20,6 +20,7 @@ import io.runflat.simulator.cluster.SimulationConfig;
 import io.runflat.simulator.fault.SimulatedFaultInjector;
 import io.runflat.simulator.workload.AdminClient;
 import io.runflat.simulator.workload.ConsumerClient;
+import io.runflat.simulator.workload.ConsumerGroupClient;
 import io.runflat.simulator.workload.GroupClient;
 import io.runflat.simulator.workload.LossyLogClient;
 import io.runflat.simulator.workload.ProducerClient;
@@ -93,6 +94,7 @@ public final class ClusterSimulator {
         if (config.groupsEnabled() && !losesRecords()) {
             clients.add(new GroupClient(cluster, "group0"));
             clients.add(new GroupClient(cluster, "group1"));
+            clients.add(new ConsumerGroupClient(cluster, "group2"));
         }
         attachCheckers();
     }

@@ -40,6 +40,7 @@ public enum ClientPolicy {
             case SYNC_GROUP -> latest ? 5 : 3;
             case HEARTBEAT -> latest ? 4 : 3;
             case LEAVE_GROUP -> latest ? 5 : 1;
+            case CONSUMER_GROUP_HEARTBEAT -> 1;
             case OFFSET_COMMIT, OFFSET_FETCH -> 9;
             default -> throw new IllegalArgumentException("Simulated clients do not send " + key);
         };

@@ -3,20 +3,14 @@ package io.runflat.simulator.workload;
 import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.runflat.common.CodeProbes;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.simulator.check.GroupChecker;
 import io.runflat.simulator.client.ClientPolicy;
 import io.runflat.simulator.client.KafkaClient;
 import io.runflat.simulator.cluster.Randomness;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.message.FindCoordinatorRequestData;
-import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -33,23 +27,18 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A member of the classic group protocol, with one request in flight. It joins, syncs, heartbeats, commits and fetches
  * offsets, and now and then leaves, restarts or falls unresponsive for longer than its session.
  */
 final class SimulatedGroupMember {
-    private static final Logger LOG = LoggerFactory.getLogger(SimulatedGroupMember.class);
     private static final String PROTOCOL_TYPE = "simulation";
     private static final String PROTOCOL_NAME = "tagged";
     private static final int NO_GENERATION = -1;
     private static final int INTERRUPTION_ONE_IN = 40;
-    private static final int FIRST_BATCHED_FIND_VERSION = 4;
     private static final int FIRST_BATCHED_LEAVE_VERSION = 3;
 
     /** Offsets are committed for partitions of the offsets topic itself, because that topic is never deleted. */
@@ -57,15 +46,14 @@ final class SimulatedGroupMember {
 
     private final GroupClient group;
     private final RandomGenerator random;
-    private final KafkaClient client;
+    private final ClientPolicy policy;
+    private final CoordinatorConnection connection;
     private final @Nullable String instanceId;
     private final int sessionTimeoutMs;
     private final int rebalanceTimeoutMs;
-    private int coordinatorId = KafkaClient.NO_BROKER;
     private String memberId = "";
     private int generation = NO_GENERATION;
     private long resumeTimeMs;
-    private boolean inFlight;
     private boolean assigned;
     private boolean fetchedAfterFaults;
     private boolean committedAfterFaults;
@@ -73,7 +61,8 @@ final class SimulatedGroupMember {
     SimulatedGroupMember(GroupClient group, ClientPolicy policy, @Nullable String instanceId) {
         this.group = group;
         this.random = group.random;
-        this.client = new KafkaClient(group.cluster, policy);
+        this.policy = policy;
+        this.connection = new CoordinatorConnection(new KafkaClient(group.cluster, policy), group.groupId, this);
         this.instanceId = instanceId;
         this.sessionTimeoutMs = Randomness.drawLogUniform(random, 1_000, 4_000);
         this.rebalanceTimeoutMs = Randomness.drawLogUniform(random, 1_000, 4_000);
@@ -88,12 +77,10 @@ final class SimulatedGroupMember {
     }
 
     void runStep() {
-        if (inFlight || group.scheduler.getNowMs() < resumeTimeMs) {
+        if (group.scheduler.getNowMs() < resumeTimeMs || !connection.prepareRequest()) {
             return;
         }
-        if (coordinatorId == KafkaClient.NO_BROKER) {
-            findCoordinator();
-        } else if (!assigned) {
+        if (!assigned) {
             joinGroup();
         } else if (!group.isFinishing() && random.nextInt(INTERRUPTION_ONE_IN) == 0) {
             interruptMembership();
@@ -106,18 +93,6 @@ final class SimulatedGroupMember {
         }
     }
 
-    private void findCoordinator() {
-        boolean batched = client.getPolicy().getVersion(ApiKeys.FIND_COORDINATOR) >= FIRST_BATCHED_FIND_VERSION;
-        FindCoordinatorRequestData request = batched
-                ? new FindCoordinatorRequestData().setCoordinatorKeys(List.of(group.groupId))
-                : new FindCoordinatorRequestData().setKey(group.groupId);
-        sendRequest(client.chooseBroker(), request, FindCoordinatorResponseData.class, response -> {
-            if (handleError(batched ? response.coordinators().getFirst().errorCode() : response.errorCode())) {
-                coordinatorId = batched ? response.coordinators().getFirst().nodeId() : response.nodeId();
-            }
-        });
-    }
-
     private void joinGroup() {
         JoinGroupRequestData request = new JoinGroupRequestData()
                 .setGroupId(group.groupId)
@@ -127,7 +102,7 @@ final class SimulatedGroupMember {
                 .setRebalanceTimeoutMs(rebalanceTimeoutMs)
                 .setProtocolType(PROTOCOL_TYPE);
         request.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName(PROTOCOL_NAME));
-        sendRequest(coordinatorId, request, JoinGroupResponseData.class, response -> {
+        connection.sendRequest(request, rebalanceTimeoutMs, JoinGroupResponseData.class, response -> {
             if (response.errorCode() == Errors.MEMBER_ID_REQUIRED.code()) {
                 memberId = response.memberId();
             } else if (handleError(response.errorCode())) {
@@ -158,7 +133,7 @@ final class SimulatedGroupMember {
                             .setMemberId(assignee.memberId())
                             .setAssignment((assignmentId + " " + name).getBytes(UTF_8)));
         }
-        sendRequest(coordinatorId, request, SyncGroupResponseData.class, response -> {
+        connection.sendRequest(request, 0, SyncGroupResponseData.class, response -> {
             if (handleError(response.errorCode())) {
                 String assignment = new String(response.assignment(), UTF_8);
                 checkPromise(
@@ -180,7 +155,7 @@ final class SimulatedGroupMember {
                 .setMemberId(memberId)
                 .setGroupInstanceId(instanceId)
                 .setGenerationId(generation);
-        sendRequest(coordinatorId, request, HeartbeatResponseData.class, response -> handleError(response.errorCode()));
+        connection.sendRequest(request, 0, HeartbeatResponseData.class, response -> handleError(response.errorCode()));
     }
 
     private void commitOffsets() {
@@ -199,7 +174,7 @@ final class SimulatedGroupMember {
                 .setGroupInstanceId(instanceId)
                 .setGenerationIdOrMemberEpoch(generation)
                 .setTopics(List.of(topic));
-        sendRequest(coordinatorId, request, OffsetCommitResponseData.class, response -> {
+        connection.sendRequest(request, 0, OffsetCommitResponseData.class, response -> {
             short errorCode =
                     response.topics().getFirst().partitions().getFirst().errorCode();
             group.checker.recordCommitResult(offset, Errors.forCode(errorCode));
@@ -217,7 +192,7 @@ final class SimulatedGroupMember {
                 .setGroups(List.of(new OffsetFetchRequestData.OffsetFetchRequestGroup()
                         .setGroupId(group.groupId)
                         .setTopics(List.of(topic))));
-        sendRequest(coordinatorId, request, OffsetFetchResponseData.class, response -> {
+        connection.sendRequest(request, 0, OffsetFetchResponseData.class, response -> {
             var result = response.groups().getFirst();
             if (handleError(result.errorCode())) {
                 check.checkOffsets(result.topics().getFirst().partitions().stream()
@@ -233,8 +208,7 @@ final class SimulatedGroupMember {
             case 0 -> resumeTimeMs = group.scheduler.getNowMs() + random.nextLong(2L * sessionTimeoutMs);
             case 1 -> leaveGroup();
             default -> {
-                client.closeConnections();
-                coordinatorId = KafkaClient.NO_BROKER;
+                connection.closeConnections();
                 resetMembership();
             }
         }
@@ -242,30 +216,27 @@ final class SimulatedGroupMember {
 
     private void leaveGroup() {
         LeaveGroupRequestData request = new LeaveGroupRequestData().setGroupId(group.groupId);
-        if (client.getPolicy().getVersion(ApiKeys.LEAVE_GROUP) >= FIRST_BATCHED_LEAVE_VERSION) {
+        if (policy.getVersion(ApiKeys.LEAVE_GROUP) >= FIRST_BATCHED_LEAVE_VERSION) {
             request.members().add(new LeaveGroupRequestData.MemberIdentity().setMemberId(memberId));
         } else {
             request.setMemberId(memberId);
         }
         resetMembership();
-        sendRequest(
-                coordinatorId, request, LeaveGroupResponseData.class, response -> handleError(response.errorCode()));
+        connection.sendRequest(request, 0, LeaveGroupResponseData.class, response -> handleError(response.errorCode()));
     }
 
     /** Returns whether {@code errorCode} is a success. */
     private boolean handleError(short errorCode) {
         Errors error = Errors.forCode(errorCode);
         switch (error) {
-            case NONE -> {
-                return true;
-            }
-            case NOT_COORDINATOR, COORDINATOR_NOT_AVAILABLE, REQUEST_TIMED_OUT -> coordinatorId = KafkaClient.NO_BROKER;
             case REBALANCE_IN_PROGRESS, ILLEGAL_GENERATION -> assigned = false;
             // A delayed JoinGroup of an earlier process can fence a static member, whose process then restarts.
             case UNKNOWN_MEMBER_ID, FENCED_INSTANCE_ID -> resetMembership();
-            default -> checkPromise(error.exception() instanceof RetriableException, "Groups: %s got %s", this, error);
+            default -> {
+                return connection.handleError(error);
+            }
         }
-        CodeProbes.recordHit("client.group_" + error.name().toLowerCase(Locale.ROOT));
+        CoordinatorConnection.recordError(error);
         return false;
     }
 
@@ -275,23 +246,8 @@ final class SimulatedGroupMember {
         assigned = false;
     }
 
-    private <R extends ApiMessage> void sendRequest(
-            int brokerId, ApiMessage request, Class<R> responseType, Consumer<R> callback) {
-        inFlight = true;
-        int maxWaitMs = request.apiKey() == ApiKeys.JOIN_GROUP.id ? rebalanceTimeoutMs : 0;
-        client.sendRequest(brokerId, request, maxWaitMs, responseType, response -> {
-            LOG.trace("Broker {} answers {} of {} with {}", brokerId, ApiKeys.forId(request.apiKey()), this, response);
-            inFlight = false;
-            if (response == null) {
-                coordinatorId = KafkaClient.NO_BROKER;
-            } else {
-                callback.accept(response);
-            }
-        });
-    }
-
     @Override
     public String toString() {
-        return client.getPolicy() + " member '" + memberId + "' of " + group.groupId + " in generation " + generation;
+        return policy + " member '" + memberId + "' of " + group.groupId + " in generation " + generation;
     }
 }
