@@ -1,6 +1,6 @@
 /*
  * What clients see across elections: an idempotent producer's retries, and the latest offset
- * (AdmissionRules, RetryRules, ProducerTable, Leader.isMarkerCommitted).
+ * (AdmissionRules, DuplicateDetector, ProducerTable, Leader.isMarkerCommitted).
  *
  * It assumes what partition.pml and reconciliation.pml check: every leader has all committed records, and a follower
  * truncates to the prefix that it shares with the leader. Any batch may arrive at any time and any number of times.

@@ -97,7 +97,7 @@ public final class LogWriter<C> {
                     0,
                     batch.readableBytes(),
                     timeoutMs,
-                    (error, _) -> loop.execute(() -> {
+                    (error, _, _) -> loop.execute(() -> {
                         pendingWriteIndexes.remove(writeIndex);
                         callback.accept(toCoordinatorError(error));
                         runWaiters();

@@ -171,7 +171,7 @@ class FailoverTest {
         cluster.moveCoordinator(1);
         cluster.commitOffset(ORDERS_0, 6);
         cluster.moveCoordinator(0);
-        log.appendBatch(delayed, (_, _) -> {});
+        log.appendBatch(delayed, (_, _, _) -> {});
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 6L));
     }
 

@@ -69,7 +69,7 @@ final class FakeLog {
 
     void appendBatch(ByteBuf batch, AppendCallback callback) {
         if (appendError != PartitionError.NONE) {
-            callback.onAppendComplete(appendError, -1);
+            callback.failAppend(appendError);
             return;
         }
         RecordBatches.setPosition(batch, 0, leaderEpoch, batches.size());
@@ -106,7 +106,9 @@ final class FakeLog {
     void completeAppends(PartitionError error) {
         while (!pendingAppends.isEmpty()) {
             var append = pendingAppends.pollFirstEntry();
-            append.getValue().onAppendComplete(error, error == PartitionError.NONE ? append.getKey() : -1);
+            append.getValue()
+                    .onAppendComplete(
+                            error, error == PartitionError.NONE ? append.getKey() : -1, AppendCallback.NO_TIMESTAMP);
         }
     }
 

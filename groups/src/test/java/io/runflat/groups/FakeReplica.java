@@ -11,6 +11,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.AppendCallback;
+import io.runflat.replication.AppendRequest;
 import io.runflat.replication.PartitionError;
 import io.runflat.storage.EpochHistory;
 import java.util.List;
@@ -69,12 +70,13 @@ final class FakeReplica extends InMemoryPartition {
     }
 
     @Override
-    public void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
-        assertThat(RecordBatches.isValid(source, index, index + length)).isTrue();
+    public void append(AppendRequest request, AppendCallback callback) {
+        ByteBuf batch = request.getSource().slice(request.getIndex(), request.getLength());
+        assertThat(RecordBatches.isValid(batch, 0, batch.readableBytes())).isTrue();
         if (info.leaderEpoch() == log.getInfo().leaderEpoch() && isLeader()) {
-            log.appendBatch(Unpooled.copiedBuffer(source.slice(index, length)), callback);
+            log.appendBatch(Unpooled.copiedBuffer(batch), callback);
         } else {
-            loop.scheduleMs(timeoutMs, () -> callback.onAppendComplete(PartitionError.REQUEST_TIMED_OUT, -1));
+            loop.scheduleMs(request.getTimeoutMs(), () -> callback.failAppend(PartitionError.REQUEST_TIMED_OUT));
         }
     }
 

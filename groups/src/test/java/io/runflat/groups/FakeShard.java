@@ -1,10 +1,10 @@
 package io.runflat.groups;
 
-import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.replication.AppendCallback;
+import io.runflat.replication.AppendRequest;
 import io.runflat.replication.Confirmation;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
@@ -72,9 +72,8 @@ final class FakeShard implements Shard, Shards {
     }
 
     @Override
-    public void redirectAppend(
-            PartitionId partitionId, ByteBuf source, int index, int length, AppendCallback callback) {
-        callback.onAppendComplete(PartitionError.NOT_LEADER_OR_FOLLOWER, -1);
+    public void redirectAppend(PartitionId partitionId, AppendRequest request, AppendCallback callback) {
+        callback.failAppend(PartitionError.NOT_LEADER_OR_FOLLOWER);
     }
 
     @Override

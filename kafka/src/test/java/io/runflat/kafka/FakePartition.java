@@ -12,9 +12,11 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
+import io.runflat.replication.AppendRequest;
 import io.runflat.replication.BatchIdentity;
+import io.runflat.replication.BatchSupport;
 import io.runflat.replication.ClientActivity;
-import io.runflat.replication.ForwardingPolicy;
+import io.runflat.replication.ClientProfile;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.RejectionHistory;
 import io.runflat.replication.RetryOrder;
@@ -67,23 +69,18 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
 
     /** Appends as another client would. */
     void addBatch(byte[] batch) {
-        append(Unpooled.wrappedBuffer(batch.clone()), 0, batch.length, 0, new AppendCallback() {
-            @Override
-            public void onAppendComplete(PartitionError error, long baseOffset) {}
-
-            @Override
-            public AppendOrigin getOrigin() {
-                return new AppendOrigin(
-                        new RejectionHistory(),
-                        new ClientActivity(),
-                        0,
-                        30_000,
-                        0,
-                        () -> Long.MAX_VALUE,
-                        false,
-                        ForwardingPolicy.NEVER);
-            }
-        });
+        AppendOrigin origin = new AppendOrigin(
+                new RejectionHistory(),
+                new ClientActivity(),
+                ClientProfile.NO_RETRIES,
+                BatchSupport.UNACCOUNTED,
+                0,
+                30_000,
+                0,
+                () -> Long.MAX_VALUE);
+        append(
+                new AppendRequest(origin, 0).setBatch(Unpooled.wrappedBuffer(batch.clone()), 0, batch.length),
+                (_, _, _) -> {});
     }
 
     void appendHeldBatches() {
@@ -140,21 +137,31 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     }
 
     @Override
-    public void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
+    public void append(AppendRequest request, AppendCallback callback) {
         checkThread();
         appendTimes.recordAppend(this, loop.getClock().getMonotonicNanos());
+        ByteBuf source = request.getSource();
+        int index = request.getIndex();
+        int length = request.getLength();
+        AppendOrigin origin = request.getOrigin();
         if (holdsBatches) {
-            ByteBuf copy = callback.copyBatch(source, index, length);
-            heldAppends.add(() -> append(copy, 0, length, timeoutMs, callback));
+            ByteBuf copy = origin.batches().copyBatch(source, index, length);
+            AppendRequest held = new AppendRequest(origin, request.getTimeoutMs())
+                    .setBatch(copy, 0, length)
+                    .setViolatesTopicRules(request.violatesTopicRules());
+            heldAppends.add(() -> {
+                append(held, callback);
+                origin.batches().releaseCopy(copy);
+            });
             return;
         }
-        lastClient = callback.getOrigin().client();
+        lastClient = origin.client();
         PartitionError error = isLeader() || forwardsBatches ? appendError : checkLeader(ANY_EPOCH);
-        if (isLeader() && callback.violatesTopicRules()) {
-            callback.onAppendComplete(PartitionError.TOPIC_RULE_VIOLATED, -1);
+        if (isLeader() && request.violatesTopicRules()) {
+            callback.failAppend(PartitionError.TOPIC_RULE_VIOLATED);
             return;
         }
-        AppendOrigin origin = callback.getOrigin();
+
         BatchIdentity identity = BatchIdentity.readIdentity(source, index, length);
         RetryOrder order = origin.rejections().findRetryOrder(getId());
         boolean overtakesRetry = order == null
@@ -165,23 +172,23 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
         }
         if (error != PartitionError.NONE) {
             origin.rejections().recordRejection(getId(), identity, getInfo().leaderEpoch(), origin);
-            callback.onAppendComplete(error, -1);
+            callback.failAppend(error);
             return;
         }
         origin.rejections().recordAcceptance(getId(), identity);
         if (forwardsBatches) {
             origin.client().markForwarded(origin.clientTimeoutMs());
         }
+        long logAppendTimeMs = getTopic().config().logAppendTime() ? LOG_APPEND_TIME_MS : AppendCallback.NO_TIMESTAMP;
         if (getTopic().config().logAppendTime()) {
             RecordBatches.setLogAppendTime(source, index, LOG_APPEND_TIME_MS);
-            callback.setLogAppendTime(LOG_APPEND_TIME_MS);
         }
         long baseOffset = getLogEndOffset();
         ByteBuf batch = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(source, index, length));
         RecordBatches.setPosition(batch, 0, epochStartOffsets.lastKey(), baseOffset);
         batches.add(batch);
-        callback.releaseBatchCopy();
-        acknowledgments.add(() -> callback.onAppendComplete(PartitionError.NONE, baseOffset));
+
+        acknowledgments.add(() -> callback.onAppendComplete(PartitionError.NONE, baseOffset, logAppendTimeMs));
         if (autoCommit) {
             commitBatches();
         }

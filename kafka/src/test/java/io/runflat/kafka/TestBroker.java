@@ -2,7 +2,6 @@ package io.runflat.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.Endpoint;
@@ -31,6 +30,7 @@ import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.SecurityImage;
 import io.runflat.replication.AppendCallback;
+import io.runflat.replication.AppendRequest;
 import io.runflat.replication.ClientInput;
 import io.runflat.replication.Confirmation;
 import io.runflat.replication.Partition;
@@ -329,9 +329,8 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
         }
 
         @Override
-        public void redirectAppend(
-                PartitionId partitionId, ByteBuf source, int index, int length, AppendCallback callback) {
-            callback.onAppendComplete(PartitionError.NOT_LEADER_OR_FOLLOWER, -1);
+        public void redirectAppend(PartitionId partitionId, AppendRequest request, AppendCallback callback) {
+            callback.failAppend(PartitionError.NOT_LEADER_OR_FOLLOWER);
         }
 
         @Override

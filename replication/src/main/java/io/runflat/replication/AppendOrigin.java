@@ -10,14 +10,13 @@ import java.util.function.LongSupplier;
  * @param clientTimeoutMs how long the client waits for the response
  * @param metadataVersion the ACLs that allowed the request are at least as new as this version
  * @param responseTimeMs when a response with an error was written; {@link Long#MAX_VALUE} until then
- * @param reversesRetries whether the client retries batches without a producer ID byte for byte, but not in their order
  */
 public record AppendOrigin(
         RejectionHistory rejections,
         ClientActivity client,
+        ClientProfile profile,
+        BatchSupport batches,
         long arrivalTimeMs,
         int clientTimeoutMs,
         long metadataVersion,
-        LongSupplier responseTimeMs,
-        boolean reversesRetries,
-        ForwardingPolicy forwarding) {}
+        LongSupplier responseTimeMs) {}

@@ -7,10 +7,15 @@ import java.util.function.Consumer;
 public interface AppendablePartition extends PartitionStatus {
     /**
      * Appends one validated batch, in call order, and completes when the high watermark covers it. Overwrites the
-     * batch's base offset and leader epoch, and does not use {@code source} after returning. Waits briefly for a
-     * handover or for memory. A duplicate from an idempotent producer completes with the original offset.
+     * batch's base offset and leader epoch. Waits briefly for a handover or for memory. A duplicate from an idempotent
+     * producer completes with the original offset.
      */
-    void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback);
+    void append(AppendRequest request, AppendCallback callback);
+
+    /** Appends a batch of the broker itself. */
+    default void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
+        append(new AppendRequest(null, timeoutMs).setBatch(source, index, length), callback);
+    }
 
     /**
      * On a confirmed leader, returns an offset up to the high watermark that covers every commit before the monotonic

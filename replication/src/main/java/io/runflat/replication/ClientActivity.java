@@ -1,6 +1,7 @@
 package io.runflat.replication;
 
 import io.runflat.common.Clock;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * What shows whether the client of one connection still waits for its responses. The connection's loop writes it, and
@@ -21,6 +22,7 @@ public final class ClientActivity {
     private volatile long openTimeMs;
     private volatile int forwardedTimeoutMs;
     private volatile boolean outputClosed;
+    private final AtomicLong lastCommittedArrivalMs = new AtomicLong(Long.MIN_VALUE);
     private volatile boolean closed;
 
     /** Records whether the broker reads the socket from now on. */
@@ -50,6 +52,20 @@ public final class ClientActivity {
      */
     public void markForwarded(int clientTimeoutMs) {
         forwardedTimeoutMs = clientTimeoutMs;
+    }
+
+    /**
+     * Records the commit of a batch whose request arrived at the monotonic {@code arrivalTimeMs}. Any shard calls it.
+     */
+    public void recordCommit(long arrivalTimeMs) {
+        if (arrivalTimeMs > lastCommittedArrivalMs.get()) {
+            lastCommittedArrivalMs.accumulateAndGet(arrivalTimeMs, Math::max);
+        }
+    }
+
+    /** Returns whether a batch has committed that arrived at or after the monotonic {@code timeMs}. */
+    public boolean hasCommitSince(long timeMs) {
+        return lastCommittedArrivalMs.get() >= timeMs;
     }
 
     public boolean hasForwardedBatch() {

@@ -21,7 +21,7 @@ public enum PartitionError {
     EARLIER_BATCH_REJECTED,
     /** The producer is new, and the topic has used its share of the memory for producers. Nothing was appended. */
     TOO_MANY_PRODUCERS,
-    /** See {@link AppendCallback#violatesTopicRules}. Nothing was appended. */
+    /** See {@link AppendRequest#setViolatesTopicRules}. Nothing was appended. */
     TOPIC_RULE_VIOLATED,
     OFFSET_OUT_OF_RANGE
 }

@@ -64,6 +64,10 @@ public final class RejectionHistory {
         this.countListener = countListener;
     }
 
+    public boolean isEmpty() {
+        return reportedCount == 0;
+    }
+
     /** Frees the rejections of batches that the client has long sent elsewhere or abandoned. */
     public void removeExpired(AppendOrigin next) {
         while (!retryOrders.isEmpty()
@@ -99,7 +103,7 @@ public final class RejectionHistory {
 
     /** Records a retriable error, unless an earlier batch is still to be retried. */
     public void recordRejection(PartitionId partitionId, BatchIdentity batch, int leaderEpoch, AppendOrigin origin) {
-        if (origin.reversesRetries() && !batch.isIdempotent()) {
+        if (origin.profile().reversesRetries() && !batch.isIdempotent()) {
             RetryOrder order = Objects.requireNonNullElseGet(removeRetryOrder(partitionId), RetryOrder::new);
             order.recordRejection(batch.checksum(), origin.arrivalTimeMs(), origin.responseTimeMs());
             putRetryOrder(partitionId, order);

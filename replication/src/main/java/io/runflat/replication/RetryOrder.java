@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 
 /**
  * The original order of the rejected batches of one connection and partition, for a client that
- * {@linkplain AppendOrigin#reversesRetries reverses its retries}. A checksum identifies a batch, since a false match
+ * {@linkplain ClientProfile#reversesRetries reverses its retries}. A checksum identifies a batch, since a false match
  * affects only the order. Times are monotonic. Not thread-safe.
  *
  * <p>Such a client sends a new batch only while it has no retry queued. So a new batch that was sent after the oldest

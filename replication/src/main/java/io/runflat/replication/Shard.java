@@ -1,6 +1,5 @@
 package io.runflat.replication;
 
-import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.ClusterImage;
@@ -28,7 +27,7 @@ public interface Shard {
     Partition findPartition(PartitionId partitionId);
 
     /** Stands in for {@link Partition#append} if {@link #findPartition} returns null. The result is always an error. */
-    void redirectAppend(PartitionId partitionId, ByteBuf source, int index, int length, AppendCallback callback);
+    void redirectAppend(PartitionId partitionId, AppendRequest request, AppendCallback callback);
 
     Collection<? extends Partition> getPartitions();
 

@@ -180,26 +180,18 @@ class AppendOrderTest {
         AppendOrigin origin = new AppendOrigin(
                 new RejectionHistory(),
                 new ClientActivity(),
+                new ClientProfile(ForwardingPolicy.ALWAYS, true, false, false, false),
+                BatchSupport.UNACCOUNTED,
                 formerLeader.process.getMonotonicMs() - timeoutMs,
                 timeoutMs,
                 Long.MAX_VALUE,
-                () -> Long.MAX_VALUE,
-                true,
-                ForwardingPolicy.ALWAYS);
+                () -> Long.MAX_VALUE);
         AppendResult result = new AppendResult();
         formerLeader.execute(() -> formerLeader
                 .getPartition()
-                .append(createBatch(1), 0, TestBroker.BATCH_SIZE, 2 * timeoutMs, new AppendCallback() {
-                    @Override
-                    public void onAppendComplete(PartitionError error, long baseOffset) {
-                        result.error = error;
-                    }
-
-                    @Override
-                    public AppendOrigin getOrigin() {
-                        return origin;
-                    }
-                }));
+                .append(
+                        new AppendRequest(origin, 2 * timeoutMs).setBatch(createBatch(1), 0, TestBroker.BATCH_SIZE),
+                        (error, _, _) -> result.error = error));
 
         assertThat(cluster.waitForResult(result).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
         assertThat(cluster.getBroker(2).getLog().getEndOffset()).isZero();

@@ -4,58 +4,56 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class BatchCopyTest {
     private final TestCluster cluster = new TestCluster();
     private final TestBroker leader = cluster.getBroker(1);
-    private final Set<AppendCallback> copyOwners = new HashSet<>();
+    private final List<ByteBuf> copies = new ArrayList<>();
     private final List<PartitionError> results = new ArrayList<>();
 
     @Test
-    void heldBatchIsInItsCallbacksCopyUntilItsAppend() {
+    void heldBatchIsInItsConnectionsCopyUntilItsAppend() {
         cluster.commitValues(1);
         List.of(2, 3).forEach(brokerId -> cluster.getBroker(brokerId).setDiskStalled(true));
         int batchCount = 0;
-        while (copyOwners.isEmpty() && batchCount < 10_000) {
+        while (copies.isEmpty() && batchCount < 10_000) {
             ByteBuf batch = leader.createBatch(++batchCount, -1, -1, -1);
-            leader.execute(
-                    () -> leader.getPartition().append(batch, 0, TestBroker.BATCH_SIZE, 30_000, new CopyingCallback()));
+            AppendOrigin origin = new AppendOrigin(
+                    new RejectionHistory(),
+                    new ClientActivity(),
+                    ClientProfile.NO_RETRIES,
+                    new CopyingSupport(),
+                    0,
+                    0,
+                    0,
+                    () -> 0);
+            AppendRequest request = new AppendRequest(origin, 30_000).setBatch(batch, 0, TestBroker.BATCH_SIZE);
+            leader.execute(() -> leader.getPartition().append(request, (error, _, _) -> results.add(error)));
             cluster.scheduler.runForMs(1);
         }
-        assertThat(copyOwners).hasSize(1);
+        assertThat(copies).hasSize(1);
 
         List.of(2, 3).forEach(brokerId -> cluster.getBroker(brokerId).setDiskStalled(false));
         cluster.scheduler.runForMs(1_000);
 
-        assertThat(copyOwners).isEmpty();
+        assertThat(copies).isEmpty();
         assertThat(results).hasSize(batchCount).containsOnly(PartitionError.NONE);
         assertThat(leader.readCommitted()).last().isEqualTo((long) batchCount);
     }
 
-    private final class CopyingCallback implements AppendCallback {
-        private ByteBuf copy;
-
-        @Override
-        public void onAppendComplete(PartitionError error, long baseOffset) {
-            results.add(error);
-        }
-
+    private final class CopyingSupport implements BatchSupport {
         @Override
         public ByteBuf copyBatch(ByteBuf source, int index, int length) {
-            copyOwners.add(this);
-            copy = source.copy(index, length);
-            return copy;
+            copies.add(source.copy(index, length));
+            return copies.getLast();
         }
 
         @Override
-        public void releaseBatchCopy() {
-            if (copyOwners.remove(this)) {
-                copy.release();
-            }
+        public void releaseCopy(ByteBuf copy) {
+            assertThat(copies.remove(copy)).isTrue();
+            copy.release();
         }
     }
 }

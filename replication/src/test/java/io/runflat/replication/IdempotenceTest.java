@@ -3,7 +3,7 @@ package io.runflat.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.replication.TestBroker.AppendResult;
-import io.runflat.replication.admission.AdmissionRules;
+import io.runflat.replication.admission.DuplicateDetector;
 import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.StorageConfig;
 import io.runflat.storage.history.ProducerTable;
@@ -175,7 +175,7 @@ class IdempotenceTest {
 
     @Test
     void unknownProducerContinuesInOrderAcrossTheSequenceWrap() {
-        for (int attempt = 1; attempt < AdmissionRules.REQUIRED_ATTEMPT_COUNT; attempt++) {
+        for (int attempt = 1; attempt < DuplicateDetector.REQUIRED_ATTEMPT_COUNT; attempt++) {
             assertRetriable(0, Integer.MAX_VALUE, 1);
             assertRetriable(0, 1, 1);
         }
@@ -185,7 +185,7 @@ class IdempotenceTest {
 
     @Test
     void unknownProducersMakeProgressWhenMoreRetryThanAreTracked() {
-        for (int attempt = 0; attempt < AdmissionRules.REQUIRED_ATTEMPT_COUNT; attempt++) {
+        for (int attempt = 0; attempt < DuplicateDetector.REQUIRED_ATTEMPT_COUNT; attempt++) {
             LongStream.range(0, 1_500)
                     .forEach(producerId -> cluster.getBroker(1).append(0, producerId, 0, 7));
         }
@@ -211,7 +211,7 @@ class IdempotenceTest {
         sendAndWait(0, 0);
         for (; connectionId < 10; connectionId++) {
             assertRetriable(0, 2, 1);
-            cluster.scheduler.runForMs(AdmissionRules.SEQUENCE_ERROR_DELAY_MS);
+            cluster.scheduler.runForMs(DuplicateDetector.SEQUENCE_ERROR_DELAY_MS);
         }
 
         assertThat(sendAndWait(0, 1).baseOffset).isEqualTo(1);
@@ -364,8 +364,8 @@ class IdempotenceTest {
     }
 
     private void assertSequenceErrorOnRetry(int producerEpoch, int sequence) {
-        assertRetriable(producerEpoch, sequence, AdmissionRules.REQUIRED_ATTEMPT_COUNT);
-        cluster.scheduler.runForMs(AdmissionRules.SEQUENCE_ERROR_DELAY_MS);
+        assertRetriable(producerEpoch, sequence, DuplicateDetector.REQUIRED_ATTEMPT_COUNT);
+        cluster.scheduler.runForMs(DuplicateDetector.SEQUENCE_ERROR_DELAY_MS);
         assertThat(sendAndWait(producerEpoch, sequence).error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
     }
 

@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordBatches;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.TestBroker.AppendResult;
-import io.runflat.replication.admission.AdmissionRules;
+import io.runflat.replication.admission.DuplicateDetector;
 import io.runflat.storage.history.ProducerTable;
 import io.runflat.testkit.ChecksumCollisions;
 import java.util.ArrayList;
@@ -304,7 +304,7 @@ class LateRetryTest {
     @ValueSource(longs = {3_000, 300_000})
     void unknownProducersContinueWithAnyBackoff(long backoffMs) {
         List<AppendResult> results = new ArrayList<>();
-        for (int attempt = 0; attempt < AdmissionRules.REQUIRED_ATTEMPT_COUNT; attempt++) {
+        for (int attempt = 0; attempt < DuplicateDetector.REQUIRED_ATTEMPT_COUNT; attempt++) {
             results.clear();
             for (long producerId = 0; producerId < 10; producerId++) {
                 results.add(cluster.getBroker(1).append(producerId, producerId, 0, 7));
@@ -408,7 +408,7 @@ class LateRetryTest {
     private AppendResult sendUntilAccepted(ByteBuf batch) {
         AppendResult result = sendBatch(batch);
         for (int attempt = 1;
-                attempt < AdmissionRules.REQUIRED_ATTEMPT_COUNT && result.error != PartitionError.NONE;
+                attempt < DuplicateDetector.REQUIRED_ATTEMPT_COUNT && result.error != PartitionError.NONE;
                 attempt++) {
             result = sendBatch(batch);
         }

@@ -745,7 +745,7 @@ class RetentionTest {
                     .copy(0, sizeBytes);
             batch.setInt(Long.BYTES, sizeBytes - Long.BYTES - Integer.BYTES);
             RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, RecordBatches.getMaxTimestamp(batch, 0));
-            first.execute(() -> first.getPartition().append(batch, 0, sizeBytes, 30_000, (_, _) -> {}));
+            first.execute(() -> first.getPartition().append(batch, 0, sizeBytes, 30_000, (_, _, _) -> {}));
             cluster.scheduler.runForMs(10);
         }
     }

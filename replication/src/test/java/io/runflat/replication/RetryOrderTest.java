@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordBatches;
 import io.runflat.replication.TestBroker.AppendResult;
-import io.runflat.replication.admission.AdmissionRules;
+import io.runflat.replication.admission.DuplicateDetector;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +66,7 @@ class RetryOrderTest {
     @Test
     void retryDoesNotPassAPredecessorWhoseBackoffHasNotEnded() {
         restoreIsr();
-        for (int attempt = 0; attempt < 2 * AdmissionRules.REQUIRED_ATTEMPT_COUNT; attempt++) {
+        for (int attempt = 0; attempt < 2 * DuplicateDetector.REQUIRED_ATTEMPT_COUNT; attempt++) {
             assertThat(sendBatches(3)).containsOnly(PartitionError.EARLIER_BATCH_REJECTED);
         }
         sendBatches(3, 2, 1);
@@ -78,7 +78,7 @@ class RetryOrderTest {
     void retriesPassAnAbandonedBatchInOrder() {
         restoreIsr();
         cluster.scheduler.runForMs(RejectionHistory.RETRY_TIMEOUT_MS);
-        for (int attempt = 1; attempt < AdmissionRules.REQUIRED_ATTEMPT_COUNT; attempt++) {
+        for (int attempt = 1; attempt < DuplicateDetector.REQUIRED_ATTEMPT_COUNT; attempt++) {
             assertThat(sendBatches(3)).containsOnly(PartitionError.EARLIER_BATCH_REJECTED);
         }
 

@@ -42,7 +42,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** A broker's storage and replication on a simulated disk and network. */
 final class TestBroker {
@@ -327,12 +327,12 @@ final class TestBroker {
         batch.setInt(Long.BYTES, sizeBytes - Long.BYTES - Integer.BYTES);
         RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, process.getWallClockMs());
         Partition partition = getPartition(partitionIndex);
-        execute(() -> partition.append(batch, 0, sizeBytes, 30_000, (_, _) -> {}));
+        execute(() -> partition.append(batch, 0, sizeBytes, 30_000, (_, _, _) -> {}));
     }
 
     AppendResult appendBatch(ByteBuf batch, long connectionId) {
         return submitBatch(
-                batch, connectionId, callback -> getPartition().append(batch, 0, BATCH_SIZE, 30_000, callback));
+                batch, connectionId, (request, callback) -> getPartition().append(request, callback));
     }
 
     /** Like {@link #appendBatch}, for a broker without a replica. */
@@ -340,73 +340,61 @@ final class TestBroker {
         return submitBatch(
                 batch,
                 connectionId,
-                callback -> manager.getShards()
-                        .getFirst()
-                        .redirectAppend(TestCluster.PARTITION_ID, batch, 0, BATCH_SIZE, callback));
+                (request, callback) ->
+                        manager.getShards().getFirst().redirectAppend(TestCluster.PARTITION_ID, request, callback));
     }
 
-    private AppendResult submitBatch(ByteBuf batch, long connectionId, Consumer<AppendCallback> submitter) {
+    private AppendResult submitBatch(
+            ByteBuf batch, long connectionId, BiConsumer<AppendRequest, AppendCallback> submitter) {
         AppendResult result = new AppendResult();
         long[] responseTimeMs = {Long.MAX_VALUE};
         incompleteAppendCount++;
         lastResult = result;
-        execute(() -> submitter.accept(new AppendCallback() {
-            @Override
-            public void onAppendComplete(PartitionError error, long baseOffset) {
+        LongSupplier getResponseTimeMs =
+                () -> writesResponsesInOrder && result == lastResult && incompleteAppendCount > 0
+                        ? Long.MAX_VALUE
+                        : responseTimeMs[0];
+        execute(() -> {
+            AppendOrigin origin = connectionId == NO_CONNECTION ? null : createOrigin(connectionId, getResponseTimeMs);
+            AppendRequest request = new AppendRequest(origin, 30_000)
+                    .setBatch(batch, 0, BATCH_SIZE)
+                    .setViolatesTopicRules(batchesViolateTopicRules || batch.equals(forbiddenBatch));
+            submitter.accept(request, (error, baseOffset, logAppendTimeMs) -> {
                 responseTimeMs[0] = shardLoop.getClock().getMonotonicMs();
                 incompleteAppendCount--;
                 result.error = error;
                 result.baseOffset = baseOffset;
-            }
+                result.logAppendTimeMs = logAppendTimeMs;
+            });
+        });
+        return result;
+    }
 
-            @Override
-            public void setLogAppendTime(long timestampMs) {
-                result.logAppendTimeMs = timestampMs;
-            }
-
-            @Override
-            public boolean hasUniqueSequences() {
-                return clientsHaveUniqueSequences;
-            }
-
-            @Override
-            public boolean keepsTimestampsInRetries() {
-                return clientsKeepTimestamps;
-            }
-
+    private AppendOrigin createOrigin(long connectionId, LongSupplier responseTimeMs) {
+        if (clientsHaveOtherPartitions) {
+            getClient(connectionId).recordCommit(Long.MAX_VALUE);
+        }
+        ClientProfile profile = new ClientProfile(
+                clientsReverseRetries ? ForwardingPolicy.ALWAYS : otherClientsForwarding,
+                clientsReverseRetries,
+                clientsHaveUniqueSequences,
+                clientsKeepTimestamps,
+                clientsHaveOtherPartitions);
+        BatchSupport support = new BatchSupport() {
             @Override
             public boolean haveSameRecords(ByteBuf first, ByteBuf second) {
                 return first.getLong(RecordBatches.HEADER_SIZE) == second.getLong(RecordBatches.HEADER_SIZE);
             }
-
-            @Override
-            public boolean shouldFailDuringStall(long stallStartMs) {
-                return clientsHaveOtherPartitions;
-            }
-
-            @Override
-            public boolean violatesTopicRules() {
-                return batchesViolateTopicRules || batch.equals(forbiddenBatch);
-            }
-
-            @Override
-            public AppendOrigin getOrigin() {
-                return connectionId == NO_CONNECTION
-                        ? null
-                        : new AppendOrigin(
-                                connections.computeIfAbsent(connectionId, _ -> new RejectionHistory()),
-                                getClient(connectionId),
-                                shardLoop.getClock().getMonotonicMs(),
-                                30_000,
-                                manager.getImage().version(),
-                                () -> writesResponsesInOrder && result == lastResult && incompleteAppendCount > 0
-                                        ? Long.MAX_VALUE
-                                        : responseTimeMs[0],
-                                clientsReverseRetries,
-                                clientsReverseRetries ? ForwardingPolicy.ALWAYS : otherClientsForwarding);
-            }
-        }));
-        return result;
+        };
+        return new AppendOrigin(
+                connections.computeIfAbsent(connectionId, _ -> new RejectionHistory()),
+                getClient(connectionId),
+                profile,
+                support,
+                shardLoop.getClock().getMonotonicMs(),
+                30_000,
+                manager.getImage().version(),
+                responseTimeMs);
     }
 
     ClientActivity getClient(long connectionId) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.control.protocol.AllocateProducerIdsRequest;
 import io.runflat.metadata.TopicCreation;
-import io.runflat.replication.admission.AdmissionRules;
+import io.runflat.replication.admission.DuplicateDetector;
 import io.runflat.storage.history.ProducerTable;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,7 +39,7 @@ class UnknownProducerTest {
     void permanentGapOfANewProducerIsASequenceError() {
         setCreation(new TopicCreation(0, /* hasPredecessor= */ false, NEXT_PRODUCER_ID));
         sendRepeatedly(EARLIER_ID, 1);
-        cluster.scheduler.runForMs(AdmissionRules.SEQUENCE_ERROR_DELAY_MS);
+        cluster.scheduler.runForMs(DuplicateDetector.SEQUENCE_ERROR_DELAY_MS);
 
         assertThat(sendBatch(EARLIER_ID, 1)).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
         assertThat(leader.readCommitted()).isEmpty();
@@ -117,7 +117,7 @@ class UnknownProducerTest {
 
     /** Returns the result of the attempt that counts as the producer's oldest batch. */
     private PartitionError sendRepeatedly(long producerId, int sequence) {
-        for (int attempt = 1; attempt < AdmissionRules.REQUIRED_ATTEMPT_COUNT; attempt++) {
+        for (int attempt = 1; attempt < DuplicateDetector.REQUIRED_ATTEMPT_COUNT; attempt++) {
             assertThat(sendBatch(producerId, sequence)).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
         }
         return sendBatch(producerId, sequence);

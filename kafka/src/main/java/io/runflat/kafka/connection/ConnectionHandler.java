@@ -179,9 +179,12 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
     public CompletableFuture<Void> closeForShutdown() {
         CompletableFuture<Void> completion = new CompletableFuture<>();
         loop.execute(() -> {
-            boolean mayReverseRetries = connection.getProducerSoftware().reversesRetries()
-                    || (!metadataRefreshTrigger.hasFetched()
-                            && ClientSoftware.getSoftware(channel).reversesRetries());
+            boolean mayReverseRetries =
+                    connection.getProducerSoftware().createProfile().reversesRetries()
+                            || (!metadataRefreshTrigger.hasFetched()
+                                    && ClientSoftware.getSoftware(channel)
+                                            .createProfile()
+                                            .reversesRetries());
             if (mayReverseRetries || connection.getActivity().hasForwardedBatch()) {
                 lingeringClose.recordResponse();
                 var _ = lingeringClose

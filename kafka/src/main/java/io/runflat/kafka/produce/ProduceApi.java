@@ -41,7 +41,7 @@ public final class ProduceApi implements ApiFamily {
         Attribute<ProducePipeline> pipeline =
                 inFlight.getConnection().getChannel().attr(PIPELINE);
         if (pipeline.get() == null) {
-            pipeline.set(new ProducePipeline(inFlight.getConnection(), shards));
+            pipeline.set(new ProducePipeline(inFlight.getConnection(), shards, inFlight.getClientId()));
         }
         pipeline.get().submitRequest(request, inFlight);
     }

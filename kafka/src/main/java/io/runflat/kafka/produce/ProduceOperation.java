@@ -14,12 +14,11 @@ import io.runflat.kafka.protocol.LeaderHint;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.kafka.record.InvalidRecords;
 import io.runflat.replication.ClientActivity;
-import io.runflat.replication.ForwardingPolicy;
+import io.runflat.replication.ClientProfile;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shards;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -55,9 +54,6 @@ final class ProduceOperation {
     private final short acks;
     private final ClientSoftware software;
 
-    /** The arrival time of the connection's latest request that has a committed batch. */
-    private final AtomicLong lastCommittedArrivalMs;
-
     private final int timeoutMs;
     private final long arrivalTimeMs;
     private final RequestTiming timing;
@@ -68,8 +64,7 @@ final class ProduceOperation {
     private volatile @Nullable Errors lastError;
     private int reservedRecordErrorCount;
 
-    ProduceOperation(
-            ProduceRequestData data, InFlightRequest request, Shards shards, AtomicLong lastCommittedArrivalMs) {
+    ProduceOperation(ProduceRequestData data, InFlightRequest request, Shards shards, ProducerConnection producer) {
         this.request = request;
         this.shards = shards;
         this.acks = data.acks();
@@ -79,32 +74,23 @@ final class ProduceOperation {
         if (acks == 0) {
             request.getConnection().recordProduceWithoutAcks();
         }
-        // With acks=0 no client retries.
-        this.software = acks == 0
-                ? ClientSoftware.OTHER
-                : ClientSoftware.getSoftware(request.getConnection().getChannel(), request.getClientId());
+        this.software = acks == 0 ? ClientSoftware.OTHER : producer.software();
         request.getConnection().setProducerSoftware(software);
-        this.lastCommittedArrivalMs = lastCommittedArrivalMs;
         // Kafka applies the request's timeout only to acks=all, so clients may send any value with the other settings.
         this.timeoutMs = acks == -1 ? Math.clamp(data.timeoutMs(), MIN_TIMEOUT_MS, MAX_TIMEOUT_MS) : MAX_TIMEOUT_MS;
         this.arrivalTimeMs = getClock().getMonotonicMs();
         // The version is read before the request is authorized.
         this.timing = new RequestTiming(
-                request.getConnection().getActivity(),
+                producer,
+                acks == 0 ? ClientProfile.NO_RETRIES : producer.profile(),
                 arrivalTimeMs,
                 data.timeoutMs(),
-                shards.getImage().version(),
-                software.reversesRetries(),
-                getForwardingPolicy());
+                shards.getImage().version());
         response.setThrottleTimeMs(request.chargeProduceQuota());
     }
 
     short getVersion() {
         return request.getVersion();
-    }
-
-    ClientSoftware getSoftware() {
-        return software;
     }
 
     RequestMetrics getMetrics() {
@@ -136,12 +122,7 @@ final class ProduceOperation {
     }
 
     void recordCommittedBatches() {
-        lastCommittedArrivalMs.accumulateAndGet(arrivalTimeMs, Math::max);
-    }
-
-    /** An early error only adds a backoff, unless the connection has other partitions that still commit. */
-    boolean shouldFailDuringStall(long stallStartMs) {
-        return software.retriesPartitionsIndependently() && lastCommittedArrivalMs.get() >= stallStartMs;
+        request.getConnection().getActivity().recordCommit(arrivalTimeMs);
     }
 
     /** Returns the response's error for one that a partition reported. */
@@ -267,16 +248,6 @@ final class ProduceOperation {
         } else {
             request.closeConnection("Produce with acks=0 failed with " + error);
         }
-    }
-
-    private ForwardingPolicy getForwardingPolicy() {
-        if (acks == 0) {
-            return ForwardingPolicy.NEVER;
-        }
-        return switch (software) {
-            case JAVA, KAFKA_PYTHON, LIKE_KAFKA_PYTHON, LIBRDKAFKA -> ForwardingPolicy.ALWAYS;
-            case KAFKAJS, FRANZ_GO, OTHER -> ForwardingPolicy.AFTER_HANDOVER;
-        };
     }
 
     private synchronized void addEndpoint(BrokerAddress broker) {

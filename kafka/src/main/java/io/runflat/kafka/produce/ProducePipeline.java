@@ -11,7 +11,6 @@ import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -26,10 +25,11 @@ final class ProducePipeline {
     private final ClientConnection connection;
     private final Shards shards;
     private final List<ValidationQueue> queues;
-    private final AtomicLong lastCommittedArrivalMs = new AtomicLong(Long.MIN_VALUE);
+    private final ProducerConnection producer;
     private final UnresolvedRejections unknownPartitions;
 
-    ProducePipeline(ClientConnection connection, Shards shards) {
+    ProducePipeline(ClientConnection connection, Shards shards, String clientId) {
+        this.producer = ProducerConnection.resolveProducer(connection, clientId);
         this.connection = connection;
         this.shards = shards;
         RejectionMemory rejectionMemory = new RejectionMemory(connection);
@@ -40,7 +40,7 @@ final class ProducePipeline {
     }
 
     void submitRequest(ProduceRequestData data, InFlightRequest request) {
-        ProduceOperation operation = new ProduceOperation(data, request, shards, lastCommittedArrivalMs);
+        ProduceOperation operation = new ProduceOperation(data, request, shards, producer);
         List<ShardAppend> appends = new ArrayList<>(queues.size());
         for (ValidationQueue queue : queues) {
             appends.add(new ShardAppend(operation, queue));

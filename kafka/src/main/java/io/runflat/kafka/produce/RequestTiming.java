@@ -1,35 +1,31 @@
 package io.runflat.kafka.produce;
 
 import io.runflat.replication.AppendOrigin;
-import io.runflat.replication.ClientActivity;
-import io.runflat.replication.ForwardingPolicy;
+import io.runflat.replication.ClientProfile;
 import io.runflat.replication.RejectionHistory;
 
 /**
  * All that a connection's rejections keep of a Produce request, so that they retain none of its content. Thread-safe.
  */
 final class RequestTiming {
-    private final ClientActivity client;
+    private final ProducerConnection producer;
     private final long arrivalTimeMs;
     private final int clientTimeoutMs;
     private final long metadataVersion;
-    private final boolean reversesRetries;
-    private final ForwardingPolicy forwarding;
+    private final ClientProfile profile;
     private volatile long responseTimeMs = Long.MAX_VALUE;
 
     RequestTiming(
-            ClientActivity client,
+            ProducerConnection producer,
+            ClientProfile profile,
             long arrivalTimeMs,
             int clientTimeoutMs,
-            long metadataVersion,
-            boolean reversesRetries,
-            ForwardingPolicy forwarding) {
-        this.forwarding = forwarding;
-        this.client = client;
+            long metadataVersion) {
+        this.producer = producer;
         this.arrivalTimeMs = arrivalTimeMs;
         this.clientTimeoutMs = clientTimeoutMs;
         this.metadataVersion = metadataVersion;
-        this.reversesRetries = reversesRetries;
+        this.profile = profile;
     }
 
     /** When a response with an error was written; {@link Long#MAX_VALUE} until then. */
@@ -38,7 +34,7 @@ final class RequestTiming {
     }
 
     boolean reversesRetries() {
-        return reversesRetries;
+        return profile.reversesRetries();
     }
 
     void setResponseTimeMs(long timeMs) {
@@ -48,12 +44,12 @@ final class RequestTiming {
     AppendOrigin createOrigin(RejectionHistory rejections) {
         return new AppendOrigin(
                 rejections,
-                client,
+                producer.activity(),
+                profile,
+                producer,
                 arrivalTimeMs,
                 clientTimeoutMs,
                 metadataVersion,
-                this::getResponseTimeMs,
-                reversesRetries,
-                forwarding);
+                this::getResponseTimeMs);
     }
 }

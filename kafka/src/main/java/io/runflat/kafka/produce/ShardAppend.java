@@ -9,12 +9,12 @@ import io.runflat.kafka.codec.RequestFrameDecoder;
 import io.runflat.kafka.record.BatchValidator;
 import io.runflat.kafka.record.DecompressionLimitException;
 import io.runflat.kafka.record.InvalidRecords;
-import io.runflat.kafka.record.RecordComparison;
 import io.runflat.kafka.record.RecordReader;
 import io.runflat.kafka.record.RecordRules;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
+import io.runflat.replication.AppendRequest;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.RejectionHistory;
@@ -48,6 +48,7 @@ final class ShardAppend {
     private final ProduceOperation operation;
     private final ValidationQueue queue;
     private final AppendOrigin origin;
+    private final AppendRequest appendRequest;
     private final List<Batch> batches = new ArrayList<>();
     private int batchBytes;
     private int validatedCount;
@@ -65,6 +66,7 @@ final class ShardAppend {
         this.operation = operation;
         this.queue = queue;
         this.origin = operation.getTiming().createOrigin(queue.getRejections());
+        this.appendRequest = new AppendRequest(origin, operation.getTimeoutMs());
     }
 
     /** {@code earlierRejection} is from the time before the partition existed. */
@@ -182,7 +184,6 @@ final class ShardAppend {
         private ApiError topicRuleError = ApiError.NONE;
         private List<BatchIndexAndErrorMessage> recordErrors = List.of();
         private @Nullable Partition partition;
-        private @Nullable ByteBuf batchCopy;
 
         Batch(
                 PartitionId partitionId,
@@ -246,29 +247,35 @@ final class ShardAppend {
                 }
                 failInvalidBatch(validationError);
             } else if (partition == null) {
-                queue.getShard().redirectAppend(partitionId, range.frame(), range.index(), range.length(), this);
+                queue.getShard().redirectAppend(partitionId, fillRequest(), this);
             } else {
-                partition.append(range.frame(), range.index(), range.length(), operation.getTimeoutMs(), this);
+                partition.append(fillRequest(), this);
             }
+        }
+
+        private AppendRequest fillRequest() {
+            return appendRequest
+                    .setBatch(range.frame(), range.index(), range.length())
+                    .setViolatesTopicRules(violatesTopicRules());
         }
 
         private boolean mayBeStoredRetry() {
             return !validationError.isFailure()
-                    && (origin.reversesRetries() || range.readIdentity().isIdempotent());
+                    && (origin.profile().reversesRetries()
+                            || range.readIdentity().isIdempotent());
         }
 
-        @Override
-        public boolean violatesTopicRules() {
+        private boolean violatesTopicRules() {
             return topicRuleError.isFailure();
         }
 
         @Override
-        public void onAppendComplete(PartitionError error, long baseOffset) {
+        public void onAppendComplete(PartitionError error, long baseOffset, long logAppendTimeMs) {
             if (partition != null && !partition.isClosed()) {
                 response.setLogStartOffset(partition.getCommittedLogStartOffset());
             }
             if (error == PartitionError.NONE) {
-                response.setBaseOffset(baseOffset);
+                response.setBaseOffset(baseOffset).setLogAppendTimeMs(logAppendTimeMs);
                 if (baseOffset == UNKNOWN_OFFSET) {
                     // The client reports this code as a success.
                     response.setErrorCode(Errors.DUPLICATE_SEQUENCE_NUMBER.code());
@@ -288,51 +295,6 @@ final class ShardAppend {
             }
         }
 
-        @Override
-        public ByteBuf copyBatch(ByteBuf source, int index, int length) {
-            batchCopy = operation.getHeldBatches().copyBatch(source, index, length);
-            return batchCopy;
-        }
-
-        @Override
-        public void releaseBatchCopy() {
-            if (batchCopy != null) {
-                operation.getHeldBatches().releaseCopy(batchCopy);
-                batchCopy = null;
-            }
-        }
-
-        @Override
-        public void setLogAppendTime(long timestampMs) {
-            response.setLogAppendTimeMs(timestampMs);
-        }
-
-        @Override
-        public boolean shouldFailDuringStall(long stallStartMs) {
-            return operation.shouldFailDuringStall(stallStartMs);
-        }
-
-        @Override
-        public AppendOrigin getOrigin() {
-            return origin;
-        }
-
-        @Override
-        public boolean hasUniqueSequences() {
-            return operation.getSoftware().hasUniqueSequences();
-        }
-
-        @Override
-        public boolean keepsTimestampsInRetries() {
-            return operation.getSoftware().keepsTimestampsInRetries();
-        }
-
-        @Override
-        public boolean haveSameRecords(ByteBuf batch, ByteBuf storedBatch) {
-            return batch.readableBytes() <= config.maxMessageBytes()
-                    && RecordComparison.haveSameRecords(batch, storedBatch);
-        }
-
         private void failInvalidBatch(ApiError error) {
             response.setRecordErrors(recordErrors);
             failBatch(error);
@@ -344,7 +306,7 @@ final class ShardAppend {
         }
 
         private void completeBatch() {
-            releaseBatchCopy();
+
             if (++completedCount == batches.size()) {
                 recordMetrics();
                 operation.onPartComplete();

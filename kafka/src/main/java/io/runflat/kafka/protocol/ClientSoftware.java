@@ -2,6 +2,8 @@ package io.runflat.kafka.protocol;
 
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
+import io.runflat.replication.ClientProfile;
+import io.runflat.replication.ForwardingPolicy;
 import java.util.Objects;
 import org.apache.kafka.common.protocol.ApiKeys;
 
@@ -67,31 +69,24 @@ public enum ClientSoftware {
     }
 
     /**
-     * These put each rejected batch, unchanged, at the front of their queue. See
-     * {@link io.runflat.replication.AppendOrigin#reversesRetries}.
+     * The Java client and kafka-python put each rejected batch, unchanged, at the front of their queue. kafka-python
+     * reuses the sequences of a failed batch. KafkaJS and Sarama give a retry the current time.
      */
-    public boolean reversesRetries() {
-        return this == JAVA || closesAtUnexpectedInput();
+    public ClientProfile createProfile() {
+        boolean isKnownProducer = this == JAVA || this == KAFKA_PYTHON || this == LIBRDKAFKA;
+        return new ClientProfile(
+                isKnownProducer || this == LIKE_KAFKA_PYTHON
+                        ? ForwardingPolicy.ALWAYS
+                        : ForwardingPolicy.AFTER_HANDOVER,
+                /* reversesRetries= */ this == JAVA || closesAtUnexpectedInput(),
+                /* hasUniqueSequences= */ this == JAVA,
+                /* keepsTimestampsInRetries= */ isKnownProducer || this == FRANZ_GO,
+                /* retriesPartitionsIndependently= */ isKnownProducer);
     }
 
     /** These close a connection that becomes readable without a request in flight, and refresh their metadata. */
     public boolean closesAtUnexpectedInput() {
         return this == KAFKA_PYTHON || this == LIKE_KAFKA_PYTHON;
-    }
-
-    /** See {@link io.runflat.replication.AppendCallback#hasUniqueSequences}. kafka-python reuses a failed batch's. */
-    public boolean hasUniqueSequences() {
-        return this == JAVA;
-    }
-
-    /** KafkaJS and Sarama give a retry the current time. */
-    public boolean keepsTimestampsInRetries() {
-        return this != OTHER && this != KAFKAJS && this != LIKE_KAFKA_PYTHON;
-    }
-
-    /** Returns whether the default is to retry until the delivery timeout, while other partitions continue. */
-    public boolean retriesPartitionsIndependently() {
-        return this == JAVA || this == KAFKA_PYTHON || this == LIBRDKAFKA;
     }
 
     /**

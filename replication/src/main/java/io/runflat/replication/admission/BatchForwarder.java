@@ -1,10 +1,10 @@
 package io.runflat.replication.admission;
 
-import io.netty.buffer.ByteBuf;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
+import io.runflat.replication.AppendRequest;
 import io.runflat.replication.ClientActivity;
 import io.runflat.replication.ClientInput;
 import io.runflat.replication.ForwardingPolicy;
@@ -79,9 +79,8 @@ public final class BatchForwarder {
     }
 
     /** Like {@link io.runflat.replication.Partition#append}, for a partition without a local replica. */
-    public void redirectBatch(PartitionId partitionId, ByteBuf source, int index, int length, AppendCallback callback) {
-        IncomingBatch batch = new IncomingBatch(
-                partitionId, source, index, length, Integer.MAX_VALUE, callback, shard.getTimeMs(), announcer);
+    public void redirectBatch(PartitionId partitionId, AppendRequest request, AppendCallback callback) {
+        IncomingBatch batch = new IncomingBatch(partitionId, request, callback, shard, announcer);
         announcer.getOrders().adoptOrder(batch, _ -> false);
         redirectBatch(batch, NEVER_LED);
     }
@@ -122,7 +121,7 @@ public final class BatchForwarder {
         return info != null
                 && (info.leader() != PartitionInfo.NO_BROKER || info.isInQuorumElection())
                 && (info.leader() != shard.getBrokerId() || batch.wasAppended)
-                && (origin.forwarding() == ForwardingPolicy.ALWAYS
+                && (batch.profile.forwarding() == ForwardingPolicy.ALWAYS
                         || batch.hasReachedLeader
                         || resignationTimeMs >= origin.client().getOpenTimeMs());
     }
@@ -130,7 +129,7 @@ public final class BatchForwarder {
     private boolean canForward(IncomingBatch batch) {
         return batch.isForwardable()
                 && !shard.areReadsStopped()
-                && !batch.callback.violatesTopicRules()
+                && !batch.violatesTopicRules
                 && batch.origin != null
                 && isAwaited(batch, batch.origin)
                 && (batch.wasAppended || !isAmongRetries(batch, batch.origin));

@@ -2,12 +2,23 @@ package io.runflat.replication.admission;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordBatches;
+import io.runflat.replication.AppendCallback;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.leader.Leader;
+import io.runflat.replication.state.Ticker;
 
 /** What happens to a batch now. */
 sealed interface Decision {
-    long NO_TIMESTAMP = -1;
+    long NO_TIMESTAMP = AppendCallback.NO_TIMESTAMP;
+
+    /** Outlasts a handover. */
+    long SHORT_WAIT_MS = Leader.DRAIN_TIMEOUT_MS + 2 * Ticker.INTERVAL_MS;
+
+    /** For a batch whose retry could be reordered, or would restart a search. Below the clients' request timeouts. */
+    long LONG_WAIT_MS = 20_000;
+
+    /** The Java producer's retry backoff, which a rejection would cost. */
+    long PREDECESSOR_WAIT_MS = 100;
 
     static long readLogAppendTime(ByteBuf stored, int index) {
         return RecordBatches.hasLogAppendTime(stored, index)
@@ -20,7 +31,9 @@ sealed interface Decision {
     /** The batch's content is in the log at {@code baseOffset}, and it succeeds when that is committed. */
     record Duplicate(Leader leader, long baseOffset, long logAppendTimeMs) implements Decision {}
 
-    record Reject(PartitionError error) implements Decision {}
+    record Reject(PartitionError error) implements Decision {
+        static final Reject NOT_LEADER = new Reject(PartitionError.NOT_LEADER_OR_FOLLOWER);
+    }
 
     /** This replica does not lead; see {@link BatchForwarder}. */
     record Redirect() implements Decision {}

@@ -1,9 +1,12 @@
 package io.runflat.replication.admission;
 
+import io.netty.buffer.ByteBuf;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
+import io.runflat.replication.AppendRequest;
+import io.runflat.replication.BatchSupport;
 import io.runflat.replication.ClientActivity;
-import io.runflat.replication.ForwardingPolicy;
+import io.runflat.replication.ClientProfile;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.RejectionHistory;
 import io.runflat.replication.protocol.ForwardingMessages.Append;
@@ -49,25 +52,26 @@ final class ForwardedAppend implements AppendCallback {
     }
 
     /** The forwarder keeps the order, so each batch counts as a connection of its own. */
-    @Override
-    public AppendOrigin getOrigin() {
-        return new AppendOrigin(
+    AppendRequest createRequest(ByteBuf batch) {
+        AppendOrigin origin = new AppendOrigin(
                 new RejectionHistory(),
                 new ClientActivity(),
+                ClientProfile.NO_RETRIES,
+                BatchSupport.UNACCOUNTED,
                 service.getNowMs(),
                 0,
                 0,
-                () -> Long.MAX_VALUE,
-                false,
-                ForwardingPolicy.NEVER);
+                () -> Long.MAX_VALUE);
+        return new AppendRequest(origin, request.timeoutMs())
+                .setBatch(batch, batch.readerIndex(), batch.readableBytes());
     }
 
     @Override
-    public void onAppendComplete(PartitionError error, long baseOffset) {
+    public void onAppendComplete(PartitionError error, long baseOffset, long logAppendTimeMs) {
         long requestId = request.requestId();
         if (error == PartitionError.NONE) {
-            service.sendMessage(new Result(
-                    requestId, Status.COMPLETED, position.leaderEpoch(), baseOffset, position.logAppendTimeMs()));
+            service.sendMessage(
+                    new Result(requestId, Status.COMPLETED, position.leaderEpoch(), baseOffset, logAppendTimeMs));
         } else {
             service.sendMessage(
                     new Result(requestId, service.hasEpochEnded(request) ? Status.LEADER_CHANGED : Status.REJECTED));

@@ -231,8 +231,7 @@ final class ForwardingQueue {
             CodeProbes.recordHit("replication.forwarded_batch_acknowledged");
             attempts.remove(attempt);
             batch.recordAcceptance();
-            batch.callback.setLogAppendTime(result.logAppendTimeMs());
-            batch.onAppendComplete(PartitionError.NONE, result.baseOffset());
+            batch.onAppendComplete(PartitionError.NONE, result.baseOffset(), result.logAppendTimeMs());
         }
         if (result != null) {
             lastProgressMs = shard.getTimeMs();

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.replication.BatchSupport;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shard;
@@ -96,7 +97,7 @@ public final class ForwardingService implements ConnectionListener {
         boolean mustWait = chains.isUndecided(request.predecessorId());
         chains.addRequest(request.requestId());
         if (mustWait) {
-            ByteBuf copy = callback.copyBatch(batch, batch.readerIndex(), batch.readableBytes());
+            ByteBuf copy = BatchSupport.UNACCOUNTED.copyBatch(batch, batch.readerIndex(), batch.readableBytes());
             chains.runAfterDecision(request.predecessorId(), () -> submitBatch(callback, copy));
         } else {
             submitBatch(callback, batch);
@@ -107,9 +108,9 @@ public final class ForwardingService implements ConnectionListener {
         Append request = callback.request;
         Partition partition = shard.findPartition(request.partitionId());
         if (partition == null || chains.wasRejected(request.predecessorId())) {
-            callback.onAppendComplete(PartitionError.NOT_LEADER_OR_FOLLOWER, -1);
+            callback.failAppend(PartitionError.NOT_LEADER_OR_FOLLOWER);
         } else {
-            partition.append(batch, batch.readerIndex(), batch.readableBytes(), request.timeoutMs(), callback);
+            partition.append(callback.createRequest(batch), callback);
         }
     }
 }

@@ -6,11 +6,16 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
+import io.runflat.replication.AppendRequest;
 import io.runflat.replication.BatchIdentity;
+import io.runflat.replication.BatchSupport;
+import io.runflat.replication.ClientProfile;
 import io.runflat.replication.ForwardingPolicy;
 import io.runflat.replication.PartitionError;
+import io.runflat.replication.ProducerKind;
 import io.runflat.replication.RejectionHistory;
 import io.runflat.replication.RetryOrder;
+import io.runflat.replication.state.ShardContext;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +28,15 @@ final class IncomingBatch implements AppendCallback {
     final int timeoutMs;
     final AppendCallback callback;
     final @Nullable AppendOrigin origin;
+    final ClientProfile profile;
+    final BatchSupport support;
+    final ProducerKind kind;
+    final boolean violatesTopicRules;
 
     /** In the shard's time. */
     final long arrivalTimeMs;
 
+    private final ShardContext shard;
     private final RetryAnnouncer announcer;
 
     /** The caller's buffer, until {@link #copyBytes}. */
@@ -34,6 +44,9 @@ final class IncomingBatch implements AppendCallback {
 
     int index;
     private boolean isCopied;
+
+    /** The topic's limit of the batch size, which bounds the time of decoding the records for a comparison. */
+    int maxComparedBytes;
 
     @Nullable
     StoredBatchSearch search;
@@ -63,22 +76,24 @@ final class IncomingBatch implements AppendCallback {
 
     IncomingBatch(
             PartitionId partitionId,
-            ByteBuf source,
-            int index,
-            int length,
-            int timeoutMs,
+            AppendRequest request,
             AppendCallback callback,
-            long arrivalTimeMs,
+            ShardContext shard,
             RetryAnnouncer announcer) {
         this.announcer = announcer;
         this.partitionId = partitionId;
-        this.source = source;
-        this.index = index;
-        this.length = length;
-        this.timeoutMs = timeoutMs;
+        this.source = request.getSource();
+        this.index = request.getIndex();
+        this.length = request.getLength();
+        this.timeoutMs = request.getTimeoutMs();
+        this.violatesTopicRules = request.violatesTopicRules();
         this.callback = callback;
-        this.arrivalTimeMs = arrivalTimeMs;
-        this.origin = callback.getOrigin();
+        this.shard = shard;
+        this.arrivalTimeMs = shard.getTimeMs();
+        this.origin = request.getOrigin();
+        this.profile = origin == null ? ClientProfile.NO_RETRIES : origin.profile();
+        this.support = origin == null ? BatchSupport.UNACCOUNTED : origin.batches();
+        this.kind = ProducerKind.readKind(source, index);
         if (callback instanceof ForwardedAppend forwarded) {
             this.identity =
                     new BatchIdentity(RecordBatches.NO_PRODUCER_ID, (short) -1, -1, forwarded.request.clientChecksum());
@@ -97,12 +112,12 @@ final class IncomingBatch implements AppendCallback {
     }
 
     boolean isForwardable() {
-        return origin != null && origin.forwarding() != ForwardingPolicy.NEVER && !identity.isIdempotent();
+        return profile.forwarding() != ForwardingPolicy.NEVER && !kind.hasSequences();
     }
 
     /** Returns whether the batch has no sequence, and its client retries in reverse order. */
     boolean reversesRetries() {
-        return origin != null && origin.reversesRetries() && !identity.isIdempotent();
+        return profile.reversesRetries() && !kind.hasSequences();
     }
 
     boolean isForwarded() {
@@ -111,7 +126,7 @@ final class IncomingBatch implements AppendCallback {
 
     void copyBytes() {
         if (!isCopied) {
-            source = callback.copyBatch(source, index, length);
+            source = support.copyBatch(source, index, length);
             index = 0;
             isCopied = true;
         }
@@ -133,10 +148,23 @@ final class IncomingBatch implements AppendCallback {
         return origin != null && origin.rejections().overtakesRetry(partitionId, identity, origin);
     }
 
-    /** Stops using the bytes. The callback's copy stays charged. */
-    void recordAcceptance() {
+    /** Returns whether the batch may still be held if its wait is limited to {@code limitMs}. */
+    boolean canWait(long limitMs) {
+        long maxWaitMs = isForwarded() ? Math.min(timeoutMs, ForwardedAppend.MAX_WAIT_MS) : timeoutMs;
+        return !shard.areReadsStopped() && shard.getTimeMs() - arrivalTimeMs < Math.min(limitMs, maxWaitMs);
+    }
+
+    private void releaseBytes() {
+        if (isCopied) {
+            support.releaseCopy(source);
+        }
         source = Unpooled.EMPTY_BUFFER;
         isCopied = false;
+    }
+
+    /** Stops using the bytes. */
+    void recordAcceptance() {
+        releaseBytes();
         search = null;
         expiredSearch = null;
         if (origin != null) {
@@ -147,6 +175,7 @@ final class IncomingBatch implements AppendCallback {
 
     void rejectBatch(PartitionError error, int leaderEpoch) {
         isComplete = true;
+        releaseBytes();
         RetryOrder order = findRetryOrder();
         if (origin != null && order != null && error == PartitionError.EARLIER_BATCH_REJECTED) {
             order.recordOvertake(identity.checksum(), origin.arrivalTimeMs());
@@ -164,25 +193,19 @@ final class IncomingBatch implements AppendCallback {
                     announcer.announceOrder(partitionId, order.listChecksums(), origin.client());
             if (origin.client().isOutputClosed()) {
                 // A stopping broker exits once its requests have completed.
-                announcer.runAfter(delivery, () -> callback.onAppendComplete(error, -1));
+                announcer.runAfter(delivery, () -> callback.failAppend(error));
                 return;
             }
         }
-        callback.onAppendComplete(error, -1);
-    }
-
-    /** Without a sequence, the retry would be stored twice. */
-    @Override
-    public boolean shouldFailDuringStall(long stallStartMs) {
-        return identity.isIdempotent() && callback.shouldFailDuringStall(stallStartMs);
+        callback.failAppend(error);
     }
 
     /** The result of an accepted batch. If it has a sequence, that is in the log and its successors may follow. */
     @Override
-    public void onAppendComplete(PartitionError error, long baseOffset) {
-        if (error == PartitionError.NONE || identity.isIdempotent()) {
+    public void onAppendComplete(PartitionError error, long baseOffset, long logAppendTimeMs) {
+        if (error == PartitionError.NONE || kind.hasSequences()) {
             isComplete = true;
-            callback.onAppendComplete(error, baseOffset);
+            callback.onAppendComplete(error, baseOffset, logAppendTimeMs);
         } else {
             rejectBatch(error, RejectionHistory.NO_EPOCH);
         }

@@ -167,7 +167,8 @@ final class StoredBatchSearch implements BatchSink {
         if (!mayBeRebuilt) {
             return hasSameTimestamp && hasSameBytes;
         }
-        return (hasSameTimestamp || !batch.callback.keepsTimestampsInRetries())
-                && (hasSameBytes || batch.callback.haveSameRecords(incoming, stored));
+        return (hasSameTimestamp || !batch.profile.keepsTimestampsInRetries())
+                && (hasSameBytes
+                        || (batch.length <= batch.maxComparedBytes && batch.support.haveSameRecords(incoming, stored)));
     }
 }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A partition's held batches, in arrival order. Their callbacks own their bytes and account for them. */
+/** A partition's held batches, in arrival order. */
 final class WaitingBatches {
     private final Set<Wait> reasons = EnumSet.noneOf(Wait.class);
     private final Set<@Nullable RejectionHistory> blockedConnections = new HashSet<>(0);

@@ -12,7 +12,6 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
-import io.runflat.replication.AppendCallback;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.Subscription;
@@ -183,21 +182,12 @@ public final class Leader implements OutboundStream.Listener {
         return baseOffset;
     }
 
-    /** Completes {@code callback} once the batch at {@code baseOffset} is committed, or with a retriable error. */
-    public void awaitCommit(long baseOffset, int recordCount, int timeoutMs, AppendCallback callback) {
-        awaitEndOffset(baseOffset, baseOffset + recordCount, timeoutMs, callback);
-    }
-
-    /** Like {@link #awaitCommit}, for a batch whose offset is not known. */
-    public void awaitLogEndCommit(int timeoutMs, AppendCallback callback) {
-        awaitEndOffset(AppendCallback.UNKNOWN_OFFSET, log.getEndOffset(), timeoutMs, callback);
-    }
-
-    private void awaitEndOffset(long baseOffset, long endOffset, int timeoutMs, AppendCallback callback) {
-        if (endOffset <= log.getCommittedOffset()) {
-            callback.onAppendComplete(PartitionError.NONE, baseOffset);
+    /** Completes {@code append} once it is committed, or with a retriable error. */
+    public void awaitCommit(PendingAppend append) {
+        if (append.endOffset() <= log.getCommittedOffset()) {
+            append.complete();
         } else {
-            pendingAppends.addAppend(baseOffset, endOffset, shard.getTimeMs() + timeoutMs, callback);
+            pendingAppends.addAppend(append);
             tickTask.activate();
         }
     }

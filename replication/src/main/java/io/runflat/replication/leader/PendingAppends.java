@@ -1,7 +1,7 @@
 package io.runflat.replication.leader;
 
 import io.runflat.common.CodeProbes;
-import io.runflat.replication.AppendCallback;
+import io.runflat.replication.ClientActivity;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.state.ShardContext;
 import java.util.ArrayDeque;
@@ -11,10 +11,10 @@ import java.util.function.Predicate;
 
 /** Appends that wait for the high watermark, in arrival order. A callback may append again. */
 final class PendingAppends {
-    private record Append(long baseOffset, long endOffset, long deadlineMs, AppendCallback callback) {}
 
-    private final ArrayDeque<Append> appends = new ArrayDeque<>(4);
+    private final ArrayDeque<PendingAppend> appends = new ArrayDeque<>(4);
     private final StallDetector stall;
+
     /** A lower bound of the deadlines. */
     private long nextDeadlineMs = Long.MAX_VALUE;
 
@@ -26,21 +26,21 @@ final class PendingAppends {
         return appends.isEmpty();
     }
 
-    void addAppend(long baseOffset, long endOffset, long deadlineMs, AppendCallback callback) {
-        if (shouldFailEarly(callback)) {
-            callback.onAppendComplete(PartitionError.NOT_ENOUGH_REPLICAS_AFTER_APPEND, -1);
+    void addAppend(PendingAppend append) {
+        long deadlineMs = append.deadlineMs();
+        if (shouldFailEarly(append)) {
+            append.callback().failAppend(PartitionError.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
             return;
         }
         stall.recordWait();
         nextDeadlineMs = appends.isEmpty() ? deadlineMs : Math.min(nextDeadlineMs, deadlineMs);
-        appends.add(new Append(baseOffset, endOffset, deadlineMs, callback));
+        appends.add(append);
     }
 
     void completeUpTo(long highWatermark) {
         stall.recordProgress();
         while (!appends.isEmpty() && appends.element().endOffset() <= highWatermark) {
-            Append append = appends.remove();
-            append.callback().onAppendComplete(PartitionError.NONE, append.baseOffset());
+            appends.remove().complete();
         }
         if (!appends.isEmpty()) {
             stall.recordWait();
@@ -50,12 +50,12 @@ final class PendingAppends {
     /** During a stall, also fails the appends that delay their connection's other partitions. */
     void failExpired(long nowMs) {
         if (stall.isStalled()) {
-            failMatching(append -> shouldFailEarly(append.callback()), PartitionError.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
+            failMatching(this::shouldFailEarly, PartitionError.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
         }
         if (!appends.isEmpty() && nowMs > nextDeadlineMs) {
             failMatching(append -> nowMs > append.deadlineMs(), PartitionError.REQUEST_TIMED_OUT);
             nextDeadlineMs =
-                    appends.stream().mapToLong(Append::deadlineMs).min().orElse(Long.MAX_VALUE);
+                    appends.stream().mapToLong(PendingAppend::deadlineMs).min().orElse(Long.MAX_VALUE);
         }
     }
 
@@ -63,18 +63,22 @@ final class PendingAppends {
         failMatching(_ -> true, error);
     }
 
-    /** Responses are ordered, so an append that cannot commit holds up its whole connection. */
-    private boolean shouldFailEarly(AppendCallback callback) {
-        if (!stall.isStalled() || !callback.shouldFailDuringStall(stall.getMonotonicWaitStartMs())) {
+    /**
+     * Responses are ordered, so an append that cannot commit holds up its whole connection. An early error only adds a
+     * backoff, unless the connection has other partitions that still commit.
+     */
+    private boolean shouldFailEarly(PendingAppend append) {
+        ClientActivity client = append.retryingClient();
+        if (client == null || !stall.isStalled() || !client.hasCommitSince(stall.getMonotonicWaitStartMs())) {
             return false;
         }
         CodeProbes.recordHit("replication.stalled_append_answered");
         return true;
     }
 
-    private void failMatching(Predicate<Append> condition, PartitionError error) {
-        List<Append> failed = new ArrayList<>(0);
+    private void failMatching(Predicate<PendingAppend> condition, PartitionError error) {
+        List<PendingAppend> failed = new ArrayList<>(0);
         appends.removeIf(append -> condition.test(append) && failed.add(append));
-        failed.forEach(append -> append.callback().onAppendComplete(error, -1));
+        failed.forEach(append -> append.callback().failAppend(error));
     }
 }

@@ -1,6 +1,5 @@
 package io.runflat.replication.shard;
 
-import io.netty.buffer.ByteBuf;
 import io.runflat.common.BatchSink;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
@@ -9,6 +8,7 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.AppendCallback;
+import io.runflat.replication.AppendRequest;
 import io.runflat.replication.AppendTimes;
 import io.runflat.replication.Confirmation;
 import io.runflat.replication.Partition;
@@ -386,9 +386,9 @@ final class Replica implements Partition, PartitionLog.Listener {
     }
 
     @Override
-    public void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
+    public void append(AppendRequest request, AppendCallback callback) {
         appendTimes.recordAppend(this, state.getShard().getLoop().getClock().getMonotonicNanos());
-        admission.submitBatch(source, index, length, timeoutMs, callback);
+        admission.submitBatch(request, callback);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.runflat.replication.shard;
 
-import io.netty.buffer.ByteBuf;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.EventLoop;
@@ -12,6 +11,7 @@ import io.runflat.metadata.MetadataDelta;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.AppendCallback;
+import io.runflat.replication.AppendRequest;
 import io.runflat.replication.ClientInput;
 import io.runflat.replication.Confirmation;
 import io.runflat.replication.Partition;
@@ -378,9 +378,8 @@ final class ReplicaShard implements Shard {
     }
 
     @Override
-    public void redirectAppend(
-            PartitionId partitionId, ByteBuf source, int index, int length, AppendCallback callback) {
-        forwarder.redirectBatch(partitionId, source, index, length, callback);
+    public void redirectAppend(PartitionId partitionId, AppendRequest request, AppendCallback callback) {
+        forwarder.redirectBatch(partitionId, request, callback);
     }
 
     @Override

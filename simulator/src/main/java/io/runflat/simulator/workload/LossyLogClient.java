@@ -62,7 +62,7 @@ public final class LossyLogClient extends SimulatedClient {
                 0,
                 batch.readableBytes(),
                 TIMEOUT_MS,
-                (error, _) -> hasFinalAcknowledgment |= error == PartitionError.NONE && isFinishing());
+                (error, _, _) -> hasFinalAcknowledgment |= error == PartitionError.NONE && isFinishing());
     }
 
     @Override

@@ -1,9 +1,15 @@
 package io.runflat.replication.admission;
 
+import static io.runflat.replication.admission.Decision.LONG_WAIT_MS;
+import static io.runflat.replication.admission.Decision.PREDECESSOR_WAIT_MS;
+import static io.runflat.replication.admission.Decision.Reject.NOT_LEADER;
+
 import io.runflat.common.CodeProbes;
 import io.runflat.replication.AppendCallback;
+import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.BatchIdentity;
 import io.runflat.replication.PartitionError;
+import io.runflat.replication.RejectionHistory.Rejection;
 import io.runflat.replication.admission.Decision.Append;
 import io.runflat.replication.admission.Decision.Duplicate;
 import io.runflat.replication.admission.Decision.Reject;
@@ -11,16 +17,29 @@ import io.runflat.replication.admission.Decision.Wait;
 import io.runflat.replication.admission.StoredBatchSearch.Status;
 import io.runflat.replication.leader.Leader;
 import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.Ticker;
 import io.runflat.storage.BatchReader;
 import io.runflat.storage.PartitionLog;
+import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.RememberedBatch;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The part of {@link AdmissionRules} that compares an idempotent batch with the log, to decide whether it is a retry.
- */
-final class RetryRules {
+/** Decides by the sequences of a batch, and by searches of the log, whether it is new, a retry or out of order. */
+public final class DuplicateDetector {
+    /**
+     * The second attempt would suffice, but librdkafka's threads can send a batch ahead of a retry when a leader
+     * changes.
+     */
+    public static final int REQUIRED_ATTEMPT_COUNT = 3;
+
+    /** Lets a deposed leader learn of its successor, which may have acknowledged the missing batches. */
+    public static final long SEQUENCE_ERROR_DELAY_MS = 2_000;
+
+    /** Later in an epoch, a sequence gap is not caused by the election. */
+    private static final long ELECTION_PERIOD_MS = 500;
+
     private static final int MAX_SUSPENDED_COUNT = 64;
     private static final Reject TIMED_OUT = new Reject(PartitionError.REQUEST_TIMED_OUT);
 
@@ -32,20 +51,98 @@ final class RetryRules {
     /** The searches that have outlasted their requests. The next attempt continues them. */
     private final SequencedMap<BatchIdentity, ExpiredBatchSearch> suspendedSearches = new LinkedHashMap<>(0);
 
-    RetryRules(ReplicaState replica, BatchReader reader, Runnable resumeLater) {
+    DuplicateDetector(ReplicaState replica, BatchReader reader, Runnable resumeLater) {
         this.reader = reader;
         this.replica = replica;
         this.log = replica.getLog();
         this.resumeLater = resumeLater;
     }
 
-    static Decision rejectConflict() {
+    /** Returns the result of {@link ProducerHistory#classifyBatch}. */
+    long classifyBatch(IncomingBatch batch) {
+        batch.maxComparedBytes = replica.getTopic().config().maxMessageBytes();
+        return log.getProducerHistory().classifyBatch(batch.source, batch.index);
+    }
+
+    /** Returns null unless the log already has the sequences of the batch, or a later epoch of its producer. */
+    @Nullable
+    Decision checkRepetition(IncomingBatch batch, long classification, Leader leader, WaitingBatches earlier) {
+        if (classification >= 0 || classification == ProducerHistory.OLD_DUPLICATE) {
+            return decideRepeatedSequence(batch, classification, leader, earlier, batch.canWait(LONG_WAIT_MS));
+        }
+        if (classification == ProducerHistory.OVERLAPPING_SEQUENCE) {
+            return rejectConflict();
+        }
+        return classification == ProducerHistory.STALE_PRODUCER_EPOCH
+                ? new Reject(PartitionError.INVALID_PRODUCER_EPOCH)
+                : null;
+    }
+
+    /** Returns {@link Append} unless the batch may be the retry of an expired producer. */
+    Decision searchUnknownProducer(IncomingBatch batch, Leader leader, WaitingBatches earlier) {
+        return isFromUnknownProducer(batch)
+                ? decideUnknownProducer(batch, leader, earlier, batch.canWait(LONG_WAIT_MS))
+                : new Append(leader);
+    }
+
+    boolean isFromUnknownProducer(IncomingBatch batch) {
+        return batch.kind.hasSequences() && !log.getProducerHistory().containsProducer(batch.identity.producerId());
+    }
+
+    /**
+     * Returns null if a batch that is not next in sequence may be appended. The oldest batch of an unknown producer
+     * may, if the partition can have lost its state. So may a batch whose predecessor is found in the log.
+     *
+     * <p>While an earlier batch is unacknowledged, only a retriable error is safe. After a sequence error, librdkafka
+     * renumbers its unacknowledged batches of all partitions, which duplicates those that were appended. After a
+     * success, it reports all earlier batches as delivered.
+     */
+    @Nullable
+    Decision checkGap(IncomingBatch batch, long classification, Leader leader, WaitingBatches earlier) {
+        boolean isUnknownProducer = classification == ProducerHistory.UNKNOWN_PRODUCER
+                && batch.kind.continuesAfterStateLoss()
+                && ProducerStateLoss.mayHaveLostState(replica, batch.identity.producerId());
+        // The previous leader may still be rejecting the predecessor. The Java producer needs the response to one retry
+        // before it sends the next, so the wait is shorter once it delays such a response.
+        if (!isUnknownProducer
+                && batch.arrivalTimeMs < leader.getStartTimeMs() + ELECTION_PERIOD_MS
+                && batch.canWait(batch.delaysResponse ? Ticker.INTERVAL_MS : PREDECESSOR_WAIT_MS)) {
+            return Wait.PREDECESSOR;
+        }
+        Decision searchDecision = searchUnknownProducer(batch, leader, earlier);
+        if (!(searchDecision instanceof Append)) {
+            return searchDecision;
+        }
+        if (isUnknownProducer && batch.expiredSearch != null && batch.expiredSearch.isNextInSequence()) {
+            return null;
+        }
+        AppendOrigin origin = batch.origin;
+        Rejection attempts = origin == null
+                ? null
+                : origin.rejections().findAttempts(replica.getId(), batch.identity, leader.getEpoch());
+        if (origin == null || attempts == null || attempts.attemptCount() + 1 < REQUIRED_ATTEMPT_COUNT) {
+            CodeProbes.recordHit(isUnknownProducer ? "replication.unknown_producer" : "replication.new_sequence_gap");
+            return NOT_LEADER;
+        }
+        if (isUnknownProducer) {
+            CodeProbes.recordHit("replication.unknown_producer_accepted");
+            return null;
+        }
+        if (origin.arrivalTimeMs() - attempts.firstTimeMs() < SEQUENCE_ERROR_DELAY_MS || !leader.isConfirmed()) {
+            CodeProbes.recordHit("replication.sequence_error_deferred");
+            return NOT_LEADER;
+        }
+        CodeProbes.recordHit("replication.sequence_error");
+        return new Reject(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    private static Decision rejectConflict() {
         CodeProbes.recordHit("replication.sequence_conflict");
         return new Reject(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
     }
 
     /** The log has these sequences. Only a batch with the same content is a retry. */
-    Decision decideRepeatedSequence(
+    private Decision decideRepeatedSequence(
             IncomingBatch batch, long classification, Leader leader, WaitingBatches earlier, boolean canWait) {
         boolean isRemembered = classification >= 0;
         StoredBatchSearch search = batch.search;
@@ -75,7 +172,7 @@ final class RetryRules {
      */
     private Decision decideRemovedBatch(
             IncomingBatch batch, boolean isRemembered, StoredBatchSearch search, Leader leader) {
-        RememberedBatch original = isRemembered || batch.callback.hasUniqueSequences()
+        RememberedBatch original = isRemembered || batch.profile.hasUniqueSequences()
                 ? log.getProducerHistory().findBatch(batch.source, batch.index)
                 : null;
         if (original != null) {
@@ -89,7 +186,7 @@ final class RetryRules {
 
     /** The log has later sequences of the batch's producer epoch, so the batch is never appended. */
     private static Decision decideWithoutOriginal(IncomingBatch batch, Leader leader) {
-        if (!batch.callback.hasUniqueSequences()) {
+        if (!batch.profile.hasUniqueSequences()) {
             return rejectConflict();
         }
         CodeProbes.recordHit("replication.duplicate_without_offset");
@@ -97,7 +194,8 @@ final class RetryRules {
     }
 
     /** Decides a batch of an unknown producer that is otherwise ready to be appended. */
-    Decision decideUnknownProducer(IncomingBatch batch, Leader leader, WaitingBatches earlier, boolean canWait) {
+    private Decision decideUnknownProducer(
+            IncomingBatch batch, Leader leader, WaitingBatches earlier, boolean canWait) {
         long endOffset = Math.min(
                 log.getProducerHistory().findExpiredEndOffset(batch.identity.producerId()), log.getEndOffset());
         if (endOffset <= log.getStartOffset()) {
