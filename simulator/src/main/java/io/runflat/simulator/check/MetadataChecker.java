@@ -91,6 +91,9 @@ public final class MetadataChecker {
                     before,
                     after);
         }
+        if (before != null) {
+            replicaChecker.getVoteChecker().checkChange(partitionId, before, after);
+        }
         replicaChecker.checkElectionPremises(partitionId);
     }
 }

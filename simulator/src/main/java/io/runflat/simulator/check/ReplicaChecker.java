@@ -29,6 +29,7 @@ public final class ReplicaChecker {
     private final HistoryChecker history;
     private final CopyChecker copyChecker;
     private final ElectionChecker electionChecker;
+    private final VoteChecker voteChecker = new VoteChecker();
     private final DeletionChecker deletions;
 
     public ReplicaChecker(SimulatedCluster cluster, HistoryChecker history) {
@@ -46,10 +47,15 @@ public final class ReplicaChecker {
 
     /** Called on the replica's event loop when it opens. */
     public void observeReplica(SimulatedBroker broker, Partition partition) {
+        voteChecker.observeReplica(broker, partition);
         partition.addListener(() -> checkDeletions(broker, partition));
         if (!losesRecords()) {
             partition.addListener(new Observer(broker, partition));
         }
+    }
+
+    VoteChecker getVoteChecker() {
+        return voteChecker;
     }
 
     private boolean losesRecords() {

@@ -58,6 +58,18 @@ final class NetworkFaults {
         return blockLinks(List.of(first.getEndpoint()), List.of(second.getEndpoint()), true);
     }
 
+    /** Separates {@code group} from all other nodes. Returns the action that ends the fault. */
+    Runnable isolateBrokers(List<SimulatedBroker> group) {
+        List<Endpoint> isolated =
+                group.stream().map(SimulatedBroker::getEndpoint).toList();
+        return blockLinks(
+                isolated,
+                endpoints.stream()
+                        .filter(endpoint -> !isolated.contains(endpoint))
+                        .toList(),
+                true);
+    }
+
     void delayMessages() {
         double probability = random.nextDouble(0.01, 0.3);
         int maxDelayMs = Randomness.drawLogUniform(random, 5, 1_000);

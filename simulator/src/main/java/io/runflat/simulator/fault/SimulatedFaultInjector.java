@@ -44,7 +44,7 @@ public final class SimulatedFaultInjector {
         this.timer = new FaultTimer(cluster.getScheduler());
         this.processFaults = new ProcessFaults(cluster, timer);
         this.networkFaults = new NetworkFaults(cluster, timer);
-        this.failoverFaults = new FailoverFaults(cluster, timer, networkFaults);
+        this.failoverFaults = new FailoverFaults(cluster, timer, networkFaults, admin::changeMinInsyncReplicas);
         this.requestFaults = new ControlRequestFaults(cluster, timer);
         this.storageFaults = new StorageFaults(cluster, timer);
         this.dataLossFaults = new DataLossFaults(cluster, convergence, timer);
@@ -182,7 +182,12 @@ public final class SimulatedFaultInjector {
             case DISK_WIPE -> dataLossFaults.wipeDisks();
             case DISK_ROLLBACK -> dataLossFaults.restoreOldDisk();
             case JOIN_INTERRUPTION -> prepareJoinInterruption();
-            case TOPIC_RECREATION -> admin.deleteTopic();
+            case TOPIC_RECREATION -> {
+                if (random.nextInt(4) == 0) {
+                    failoverFaults.isolateQuorum();
+                }
+                admin.deleteTopic();
+            }
             case LOG_TRIM -> admin.trimLog();
             case REASSIGNMENT -> admin.reassignPartition();
             case MIN_ISR_CHANGE -> admin.changeMinInsyncReplicas();
