@@ -1,5 +1,7 @@
 package io.runflat.simulator.fault;
 
+import io.runflat.common.DirectoryHealth;
+import io.runflat.storage.DataDirectory;
 import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
@@ -44,9 +46,10 @@ final class StorageFaults {
         timer.scheduleEnd(() -> disk.setExtraLatencyMs(0));
     }
 
-    /** Stalls or throttles one disk until the faults end. A restart does not repair it. */
+    /** Stalls or throttles one disk until the faults end. A broker that started meanwhile may have given up that directory, and an operator then restarts it. */
     void impairDiskUntilEnd() {
-        SimulatedDisk disk = pickDisk();
+        SimulatedBroker broker = Randomness.pickElement(random, cluster.getBrokers());
+        SimulatedDisk disk = Randomness.pickElement(random, broker.getDisks());
         boolean isStalled = random.nextBoolean();
         LOG.info("{} {} until the faults end", isStalled ? "Stalling" : "Throttling", disk);
         disk.setStalled(isStalled);
@@ -54,6 +57,10 @@ final class StorageFaults {
         timer.runAtEndOfFaults(() -> {
             disk.setStalled(false);
             disk.setExtraLatencyMs(0);
+            DataDirectory directory = broker.findDirectory(disk);
+            if (broker.isRunning() && (directory == null || directory.getHealth() == DirectoryHealth.FAILED)) {
+                broker.terminateProcess(Termination.CRASH, 0);
+            }
         });
     }
 
