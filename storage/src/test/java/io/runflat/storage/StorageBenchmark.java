@@ -39,6 +39,9 @@ final class StorageBenchmark {
     private static final int MIN_SHARED_BATCH_BYTES = Integer.getInteger("minSharedBatchBytes", 32 * 1024);
     private static final long REPLAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** Repeated batches would be compressed. */
+    private static final int DISTINCT_BYTES = 16 << 20;
+
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final EventLoop shardLoop = new ExecutorLoop(failure);
     private final SplittableRandom random = new SplittableRandom();
@@ -89,13 +92,14 @@ final class StorageBenchmark {
 
     /** The percentiles omit the first quarter, in which the JVM warms up. */
     private void measureAppends() throws IOException, InterruptedException {
-        ByteBuf batch = ByteBufAllocator.DEFAULT
-                .buffer()
-                .writeBytes(new TestBatch(1, 0, 1, BATCH_BYTES, 0, -1, -1).encodeBatch());
+        List<ByteBuf> batches = IntStream.rangeClosed(0, DISTINCT_BYTES / BATCH_BYTES)
+                .mapToObj(offset -> new TestBatch(1, offset, 1, BATCH_BYTES, 0, -1, -1).encodeBatch())
+                .map(batch -> ByteBufAllocator.DEFAULT.buffer().writeBytes(batch))
+                .toList();
         TimeUnit.SECONDS.sleep(2);
         CompletableFuture<Void> appended = new CompletableFuture<>();
         long startNanos = System.nanoTime();
-        shardLoop.execute(() -> appendDueBatches(batch, startNanos, 0, appended));
+        shardLoop.execute(() -> appendDueBatches(batches, startNanos, 0, appended));
         joinFuture(appended);
         while (!callOnShard(() -> logs.stream().allMatch(log -> log.dueNanos.isEmpty()))) {
             TimeUnit.MILLISECONDS.sleep(1);
@@ -111,7 +115,7 @@ final class StorageBenchmark {
     }
 
     /** The square of a uniform draw makes the low indexes hot: log 0 of 300 gets 6% of the batches. */
-    private void appendDueBatches(ByteBuf batch, long startNanos, int firstIndex, CompletableFuture<Void> appended) {
+    private void appendDueBatches(List<ByteBuf> batches, long startNanos, int firstIndex, CompletableFuture<Void> appended) {
         long nowNanos = System.nanoTime();
         int index = firstIndex;
         for (; index < Math.min(BATCH_COUNT, firstIndex + 1_000); index++) {
@@ -119,13 +123,13 @@ final class StorageBenchmark {
             if (dueNanos > nowNanos || !directory.getLogStore(0).hasCapacity(BATCH_BYTES)) {
                 break;
             }
-            logs.get((int) (Math.pow(random.nextDouble(), 2) * LOG_COUNT)).appendBatch(batch, dueNanos);
+            logs.get((int) (Math.pow(random.nextDouble(), 2) * LOG_COUNT)).appendBatch(batches.get(index % batches.size()), dueNanos);
         }
         int nextIndex = index;
         if (nextIndex == BATCH_COUNT) {
             appended.complete(null);
         } else {
-            shardLoop.scheduleNanos(200_000, () -> appendDueBatches(batch, startNanos, nextIndex, appended));
+            shardLoop.scheduleNanos(200_000, () -> appendDueBatches(batches, startNanos, nextIndex, appended));
         }
     }
 
