@@ -25,5 +25,4 @@ and the others after 35 s. No run had a duplicate or a failed send.
 The inversions were not traced. By reading, requests that had waited unread for over 1 s were rejected or cut off by the close while their predecessors were forwarded.
 A request now counts as old as the suspension of reading, and is forwarded within its client's timeout.
 
-**Open.** The move is still subject to the [limits of a handover](retry-order-limits.md), so it stays a known issue. Only a leader that outlives its disk ends that.
-Timestamp lookups and cold retries wait for the disk for as long as the leader stays.
+The move was still subject to the [limits of a handover](retry-order-limits.md). A [bypass of the WAL](wal-bypass.md) has since replaced the reserve and the timer of held batches.

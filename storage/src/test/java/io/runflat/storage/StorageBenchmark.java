@@ -115,7 +115,8 @@ final class StorageBenchmark {
     }
 
     /** The square of a uniform draw makes the low indexes hot: log 0 of 300 gets 6% of the batches. */
-    private void appendDueBatches(List<ByteBuf> batches, long startNanos, int firstIndex, CompletableFuture<Void> appended) {
+    private void appendDueBatches(
+            List<ByteBuf> batches, long startNanos, int firstIndex, CompletableFuture<Void> appended) {
         long nowNanos = System.nanoTime();
         int index = firstIndex;
         for (; index < Math.min(BATCH_COUNT, firstIndex + 1_000); index++) {
@@ -123,7 +124,8 @@ final class StorageBenchmark {
             if (dueNanos > nowNanos || !directory.getLogStore(0).hasCapacity(BATCH_BYTES)) {
                 break;
             }
-            logs.get((int) (Math.pow(random.nextDouble(), 2) * LOG_COUNT)).appendBatch(batches.get(index % batches.size()), dueNanos);
+            logs.get((int) (Math.pow(random.nextDouble(), 2) * LOG_COUNT))
+                    .appendBatch(batches.get(index % batches.size()), dueNanos);
         }
         int nextIndex = index;
         if (nextIndex == BATCH_COUNT) {

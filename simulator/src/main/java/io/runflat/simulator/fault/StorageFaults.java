@@ -1,11 +1,11 @@
 package io.runflat.simulator.fault;
 
 import io.runflat.common.DirectoryHealth;
-import io.runflat.storage.DataDirectory;
 import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
 import io.runflat.simulator.cluster.SimulatedDisk;
+import io.runflat.storage.DataDirectory;
 import io.runflat.testkit.SimulatedProcess.Termination;
 import io.runflat.testkit.file.SimulatedDiskFaults;
 import io.runflat.testkit.file.SimulatedDiskFaults.Operation;
@@ -46,7 +46,10 @@ final class StorageFaults {
         timer.scheduleEnd(() -> disk.setExtraLatencyMs(0));
     }
 
-    /** Stalls or throttles one disk until the faults end. A broker that started meanwhile may have given up that directory, and an operator then restarts it. */
+    /**
+     * Stalls or throttles one disk until the faults end. A broker that started meanwhile may have given up that
+     * directory, and an operator then restarts it.
+     */
     void impairDiskUntilEnd() {
         SimulatedBroker broker = Randomness.pickElement(random, cluster.getBrokers());
         SimulatedDisk disk = Randomness.pickElement(random, broker.getDisks());
