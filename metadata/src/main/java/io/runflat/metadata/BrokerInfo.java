@@ -78,11 +78,16 @@ public record BrokerInfo(
 
     /** A directory that the broker did not register counts as failed. */
     public DirectoryHealth getDirectoryHealth(DirectoryId directoryId) {
-        for (Directory directory : directories) {
-            if (directory.id().equals(directoryId)) {
-                return directory.health();
+        Directory directory = findDirectory(directoryId);
+        return directory == null ? DirectoryHealth.FAILED : directory.health();
+    }
+
+    public @Nullable Directory findDirectory(DirectoryId directoryId) {
+        for (int index = 0; index < directories.size(); index++) {
+            if (directories.get(index).id().value() == directoryId.value()) {
+                return directories.get(index);
             }
         }
-        return DirectoryHealth.FAILED;
+        return null;
     }
 }

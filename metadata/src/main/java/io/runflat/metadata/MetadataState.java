@@ -33,6 +33,7 @@ public final class MetadataState {
 
     private final SortedMap<Integer, MetadataRecord.Broker> brokers = new TreeMap<>();
     private final SortedMap<TopicId, TopicState> topics = new TreeMap<>();
+    private final Map<TopicId, TopicState> topicsById = new HashMap<>();
     private final Map<String, TopicState> topicsByName = new HashMap<>();
     private final SortedMap<String, MetadataRecord.TopicTombstone> tombstones = new TreeMap<>();
     private final Map<List<Integer>, MetadataRecord.ReplacedIsr> replacedIsrs = new LinkedHashMap<>();
@@ -106,6 +107,7 @@ public final class MetadataState {
     private void putTopic(MetadataRecord.Topic record) {
         TopicState topic = topics.computeIfAbsent(
                 record.id(), id -> new TopicState(id, record.name(), record.config(), record.creation()));
+        topicsById.put(topic.getId(), topic);
         deletedTopicNames.remove(record.name());
         topic.setConfig(record.config());
         topicsByName.put(topic.getName(), topic);
@@ -127,6 +129,7 @@ public final class MetadataState {
     private void removeTopic(TopicId topicId) {
         TopicState topic = getTopic(topicId);
         topics.remove(topicId);
+        topicsById.remove(topicId);
         topicsByName.remove(topic.getName());
         partitionCount -= topic.getPartitions().size();
         if (partitionIndex != null) {
@@ -211,7 +214,7 @@ public final class MetadataState {
     }
 
     private void updateImageTopic(TopicId topicId) {
-        TopicState topic = topics.get(topicId);
+        TopicState topic = topicsById.get(topicId);
         if (topic != null) {
             imageTopics = imageTopics.plus(topicId, topic.getInfo());
             imageTopicsByName = imageTopicsByName.plus(topic.getName(), topic.getInfo());
@@ -327,7 +330,7 @@ public final class MetadataState {
     }
 
     public @Nullable TopicState findTopic(TopicId topicId) {
-        return topics.get(topicId);
+        return topicsById.get(topicId);
     }
 
     public @Nullable TopicState findTopic(String name) {
@@ -335,11 +338,11 @@ public final class MetadataState {
     }
 
     public TopicState getTopic(TopicId topicId) {
-        return Objects.requireNonNull(topics.get(topicId), "Topic does not exist");
+        return Objects.requireNonNull(topicsById.get(topicId), "Topic does not exist");
     }
 
     public @Nullable PartitionInfo findPartition(PartitionId partitionId) {
-        TopicState topic = topics.get(partitionId.topicId());
+        TopicState topic = topicsById.get(partitionId.topicId());
         int index = partitionId.index();
         return topic == null || index < 0 || index >= topic.getPartitions().size()
                 ? null

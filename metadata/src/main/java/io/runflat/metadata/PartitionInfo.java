@@ -272,7 +272,9 @@ public record PartitionInfo(
     }
 
     public List<Integer> getSlotMembers(int slot) {
-        return replicas.stream().filter(id -> getSlot(id) == slot).toList();
+        return substitutes().isEmpty() && replicas.contains(slot)
+                ? List.of(slot)
+                : replicas.stream().filter(id -> getSlot(id) == slot).toList();
     }
 
     /** Returns the ISR member in the slot of {@code brokerId}, or {@link #NO_BROKER}. */

@@ -46,8 +46,7 @@ public enum ReplicaCondition {
     }
 
     public static boolean hasDirectory(BrokerInfo broker, DirectoryId directoryId) {
-        return broker.directories().stream()
-                .anyMatch(directory -> directory.id().equals(directoryId));
+        return broker.findDirectory(directoryId) != null;
     }
 
     /** A full disk gets none, since the substitutes would fill the other disks too. */

@@ -12,6 +12,7 @@ public final class TopicState {
     private final String name;
     private final @Nullable TopicCreation creation;
     private final List<PartitionInfo> partitions = new ArrayList<>();
+    private final List<PartitionInfo> partitionsView = Collections.unmodifiableList(partitions);
     private TopicConfig config;
     private @Nullable TopicInfo cachedInfo;
 
@@ -36,7 +37,7 @@ public final class TopicState {
 
     /** Returns a view that follows later changes. */
     public List<PartitionInfo> getPartitions() {
-        return Collections.unmodifiableList(partitions);
+        return partitionsView;
     }
 
     /** Returns the record of this topic with {@code newConfig}. */

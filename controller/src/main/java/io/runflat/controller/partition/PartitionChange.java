@@ -194,15 +194,24 @@ public final class PartitionChange {
     /** A leader that is not in {@code newIsr} loses its leadership. */
     void setIsr(List<Integer> newIsr) {
         isr = List.copyOf(newIsr);
-        supersededReplicas =
-                supersededReplicas.stream().filter(id -> !isr.contains(id)).toList();
+        supersededReplicas = removeAll(supersededReplicas, isr);
         if (!isr.contains(leader)) {
             setLeader(NO_BROKER);
         }
     }
 
     void removeFromIsr(int brokerId) {
-        setIsr(isr.stream().filter(id -> id != brokerId).toList());
+        setIsr(removeAll(isr, List.of(brokerId)));
+    }
+
+    /** Runs for each partition of a failed broker, mostly before it is compiled, so it uses no stream. */
+    private static List<Integer> removeAll(List<Integer> brokerIds, List<Integer> removedIds) {
+        if (brokerIds.isEmpty()) {
+            return brokerIds;
+        }
+        List<Integer> remainingIds = new ArrayList<>(brokerIds);
+        remainingIds.removeAll(removedIds);
+        return List.copyOf(remainingIds);
     }
 
     int getLeader() {

@@ -1,5 +1,6 @@
 package io.runflat.controller.partition;
 
+import java.util.ArrayList;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
 import io.runflat.metadata.AwaitedReplicas;
@@ -131,13 +132,17 @@ final class RecoveryPolicy implements ElectionPolicy {
     /** Counts the intact slots. */
     @Override
     public long countIntactReplies(PartitionInfo partition, List<Candidate> candidates) {
-        List<Integer> intactIds = candidates.stream()
-                .filter(Candidate::intact)
-                .map(Candidate::brokerId)
-                .toList();
-        return groupAdmittedReplicasBySlot(partition).stream()
-                .filter(intactIds::containsAll)
-                .count();
+        List<Integer> intactIds = new ArrayList<>(candidates.size());
+        for (Candidate candidate : candidates) {
+            if (candidate.intact()) {
+                intactIds.add(candidate.brokerId());
+            }
+        }
+        long slotCount = 0;
+        for (List<Integer> memberIds : groupAdmittedReplicasBySlot(partition)) {
+            slotCount += intactIds.containsAll(memberIds) ? 1 : 0;
+        }
+        return slotCount;
     }
 
     @Override
@@ -145,10 +150,20 @@ final class RecoveryPolicy implements ElectionPolicy {
         return Math.max(1, groupAdmittedReplicasBySlot(partition).size() - partition.recoveryMinInsyncReplicas() + 1);
     }
 
-    private static Collection<List<Integer>> groupAdmittedReplicasBySlot(PartitionInfo partition) {
-        return partition.replicas().stream()
-                .filter(brokerId -> !partition.getDirectoryId(brokerId).equals(DirectoryId.NONE))
-                .collect(Collectors.groupingBy(partition::getSlot))
-                .values();
+    /** Runs several times for each reply of a full restart, so it uses no stream. */
+    private static List<List<Integer>> groupAdmittedReplicasBySlot(PartitionInfo partition) {
+        List<List<Integer>> groups = new ArrayList<>();
+        for (int slot : partition.getAssignedReplicas()) {
+            List<Integer> memberIds = new ArrayList<>(1);
+            for (int brokerId : partition.getSlotMembers(slot)) {
+                if (!partition.getDirectoryId(brokerId).equals(DirectoryId.NONE)) {
+                    memberIds.add(brokerId);
+                }
+            }
+            if (!memberIds.isEmpty()) {
+                groups.add(memberIds);
+            }
+        }
+        return groups;
     }
 }
