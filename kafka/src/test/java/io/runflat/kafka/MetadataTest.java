@@ -86,6 +86,25 @@ class MetadataTest {
     }
 
     @Test
+    void encodedTopicFollowsTheFencingOfItsLeaderAndEachElection() {
+        assertThat(listLeaderIds()).containsExactly(1, 1);
+        broker.setFenced(1, true);
+        assertThat(listLeaderIds()).containsExactly(-1, -1);
+        broker.setFenced(1, false);
+        broker.setLeader(topic, 1, 3, 6);
+        assertThat(listLeaderIds()).containsExactly(1, 3);
+        broker.setLeader(topic, 1, 2, 7);
+        assertThat(listLeaderIds()).containsExactly(1, 2);
+    }
+
+    private List<Integer> listLeaderIds() {
+        var response = client.callApi(new MetadataRequestData().setTopics(null), 13, MetadataResponseData.class);
+        return response.topics().find("events").partitions().stream()
+                .map(MetadataResponsePartition::leaderId)
+                .toList();
+    }
+
+    @Test
     void hidesSubstitutesAndIncompleteIsrMembers() {
         topic.partitions().set(0, createSubstitutedPartition(List.of(3)));
         topic.partitions().set(1, createSubstitutedPartition(List.of(1, 3)));

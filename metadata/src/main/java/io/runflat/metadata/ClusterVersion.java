@@ -46,5 +46,8 @@ public final class ClusterVersion {
     /** The shards of a follower share one socket for the live replication from a leader. */
     public static final int MULTIPLEXED_REPLICATION = 4;
 
+    /** A cluster may have 500,000 partitions, whose entries exceed what a controller of release 0.3.0 can write. */
+    public static final int LARGE_CLUSTERS = 4;
+
     private ClusterVersion() {}
 }

@@ -100,7 +100,7 @@ public final class ControllerBenchCommand implements Callable<Integer> {
         Units.checkRange("--brokers", brokerCount, (long) EmulatedBroker.RACK_COUNT * Math.max(1, roundCount), 1_000);
         Units.checkRange("--replication-factor", replicationFactor, 3, brokerCount);
         Units.checkRange("--topics", topicCount, 1, 10_000);
-        Units.checkRange("--partitions", partitionCount, topicCount, 200_000);
+        Units.checkRange("--partitions", partitionCount, topicCount, 500_000);
         Units.checkRange("--changes-per-request", batchSize, 1, 10_000);
         Units.checkRange("--duration in seconds", duration.toSeconds(), 1, 3_600);
     }

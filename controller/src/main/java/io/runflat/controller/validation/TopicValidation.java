@@ -22,7 +22,8 @@ import java.util.Map;
  * Checks the parts of topic requests, and throws {@link RejectionException}. The limits bound entries and snapshots.
  */
 public final class TopicValidation {
-    static final int MAX_PARTITIONS = 200_000;
+    static final int MAX_PARTITIONS = 500_000;
+    private static final int VERSION_3_MAX_PARTITIONS = 200_000;
     static final int MAX_TOPICS = 100_000;
     public static final int MAX_TOPICS_PER_REQUEST = 10_000;
     public static final int MAX_REPLICATION_FACTOR = 16;
@@ -88,11 +89,12 @@ public final class TopicValidation {
                     ControllerError.INVALID_PARTITIONS,
                     "The partition count is " + addedCount + "; expected at least 1");
         }
-        if (addedCount > MAX_PARTITIONS - state.getPartitionCount()) {
+        int maxCount = state.getClusterVersion() >= ClusterVersion.LARGE_CLUSTERS ? MAX_PARTITIONS : VERSION_3_MAX_PARTITIONS;
+        if (addedCount > maxCount - state.getPartitionCount()) {
             throw new RejectionException(
                     ControllerError.POLICY_VIOLATION,
                     "Cannot add " + addedCount + " partitions: the cluster has " + state.getPartitionCount()
-                            + " of at most " + MAX_PARTITIONS);
+                            + " of at most " + maxCount);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.runflat.kafka.metadata;
 
+import java.util.function.Function;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
@@ -158,7 +159,13 @@ public final class MetadataApis implements ApiFamily {
                             .setRack(broker.rack()));
         }
         Permissions permissions = context.getPermissions();
-        TopicDescriber describer = new TopicDescriber(image, brokers);
+        TopicDescriber describer =
+                cache.internDescriber(context.getListenerName(), TopicDescriber.create(image, brokers));
+        Function<TopicInfo, MetadataResponseTopic> describeTopic = request.includeTopicAuthorizedOperations()
+                ? describer::describeTopic
+                : topic -> new EncodedTopic(
+                        topic.name(),
+                        cache.encodeTopic(topic, describer, context.getListenerName(), context.getVersion()));
         response.setTopics(new MetadataResponseData.MetadataResponseTopicCollection(
                 selectsAllTopics(request, context)
                         ? image.topics().size()
@@ -169,7 +176,7 @@ public final class MetadataApis implements ApiFamily {
                             image.tombstones().values().stream()
                                     .flatMap(tombstone -> Stream.ofNullable(tombstone.createListedTopic())))
                     .filter(topic -> permissions.hasTopicOperation(AclOperation.DESCRIBE, topic.name()))
-                    .forEach(topic -> response.topics().add(describer.describeTopic(topic)));
+                    .forEach(topic -> response.topics().add(describeTopic.apply(topic)));
         } else {
             for (TopicReference reference : listTopics(request)) {
                 TopicInfo topic = reference.findListedTopic(image);
@@ -178,7 +185,7 @@ public final class MetadataApis implements ApiFamily {
                 } else if (topic == null) {
                     response.topics().add(describeMissingTopic(request, reference, creationRejections, context));
                 } else {
-                    response.topics().add(describer.describeTopic(topic));
+                    response.topics().add(describeTopic.apply(topic));
                 }
             }
         }

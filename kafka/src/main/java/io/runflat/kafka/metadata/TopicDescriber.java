@@ -1,5 +1,8 @@
 package io.runflat.kafka.metadata;
 
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.kafka.protocol.BrokerAddress;
@@ -15,14 +18,23 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePart
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Describes topics of one image to the clients of one listener. */
-final class TopicDescriber {
-    private final Int2ObjectHashMap<BrokerInfo> liveBrokers = new Int2ObjectHashMap<>();
-
-    TopicDescriber(ClusterImage image, List<BrokerAddress> addresses) {
-
-        addresses.forEach(
-                address -> liveBrokers.put(address.id(), image.brokers().get(address.id())));
+/**
+ * Describes topics to the clients of one listener.
+ *
+ * @param failedDirectoryIds has an entry for each live broker with that listener
+ */
+record TopicDescriber(Map<Integer, List<DirectoryId>> failedDirectoryIds) {
+    static TopicDescriber create(ClusterImage image, List<BrokerAddress> addresses) {
+        Map<Integer, List<DirectoryId>> failedDirectoryIds = new HashMap<>();
+        for (BrokerAddress address : addresses) {
+            failedDirectoryIds.put(
+                    address.id(),
+                    Objects.requireNonNull(image.brokers().get(address.id())).directories().stream()
+                            .filter(directory -> directory.health() == DirectoryHealth.FAILED)
+                            .map(BrokerInfo.Directory::id)
+                            .toList());
+        }
+        return new TopicDescriber(failedDirectoryIds);
     }
 
     MetadataResponseTopic describeTopic(TopicInfo topic) {
@@ -47,7 +59,7 @@ final class TopicDescriber {
      * whole log. The leader may thus be in neither list; it is in the ISR if that would otherwise be empty.
      */
     private MetadataResponsePartition describePartition(PartitionInfo info) {
-        boolean hasLeader = liveBrokers.containsKey(info.leader());
+        boolean hasLeader = failedDirectoryIds.containsKey(info.leader());
         MetadataResponsePartition partition = new MetadataResponsePartition()
                 .setErrorCode((hasLeader ? Errors.NONE : Errors.LEADER_NOT_AVAILABLE).code())
                 .setLeaderId(hasLeader ? info.leader() : PartitionInfo.NO_BROKER)
@@ -73,15 +85,7 @@ final class TopicDescriber {
 
     /** A replica whose recorded directory is gone is being rebuilt in another one, so it is not offline. */
     private boolean isOffline(int brokerId, DirectoryId directoryId) {
-        BrokerInfo broker = liveBrokers.get(brokerId);
-        if (broker == null) {
-            return true;
-        }
-        for (BrokerInfo.Directory directory : broker.directories()) {
-            if (directory.health() == DirectoryHealth.FAILED && directory.id().equals(directoryId)) {
-                return true;
-            }
-        }
-        return false;
+        List<DirectoryId> failedIds = failedDirectoryIds.get(brokerId);
+        return failedIds == null || failedIds.contains(directoryId);
     }
 }
