@@ -94,6 +94,8 @@ class MetadataTest {
         broker.setLeader(topic, 1, 3, 6);
         assertThat(listLeaderIds()).containsExactly(1, 3);
         broker.setLeader(topic, 1, 2, 7);
+        // Replaces the TopicInfo, as every change of a real image does.
+        broker.setCreation(topic, null);
         assertThat(listLeaderIds()).containsExactly(1, 2);
     }
 

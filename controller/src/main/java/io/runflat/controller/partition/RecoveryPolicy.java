@@ -1,15 +1,13 @@
 package io.runflat.controller.partition;
 
-import java.util.ArrayList;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
 import io.runflat.metadata.AwaitedReplicas;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

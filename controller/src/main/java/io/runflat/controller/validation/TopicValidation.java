@@ -89,7 +89,8 @@ public final class TopicValidation {
                     ControllerError.INVALID_PARTITIONS,
                     "The partition count is " + addedCount + "; expected at least 1");
         }
-        int maxCount = state.getClusterVersion() >= ClusterVersion.LARGE_CLUSTERS ? MAX_PARTITIONS : VERSION_3_MAX_PARTITIONS;
+        int maxCount =
+                state.getClusterVersion() >= ClusterVersion.LARGE_CLUSTERS ? MAX_PARTITIONS : VERSION_3_MAX_PARTITIONS;
         if (addedCount > maxCount - state.getPartitionCount()) {
             throw new RejectionException(
                     ControllerError.POLICY_VIOLATION,

@@ -1,17 +1,17 @@
 package io.runflat.kafka.metadata;
 
-import org.apache.kafka.common.protocol.MessageUtil;
-import java.lang.ref.WeakReference;
-import io.runflat.metadata.TopicInfo;
 import io.runflat.common.TopicId;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.memory.ClientMemoryBudget;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.TopicInfo;
+import java.lang.ref.WeakReference;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.protocol.MessageUtil;
 import org.jspecify.annotations.Nullable;
 
 /**

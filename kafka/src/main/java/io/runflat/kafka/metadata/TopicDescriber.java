@@ -1,8 +1,5 @@
 package io.runflat.kafka.metadata;
 
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.kafka.protocol.BrokerAddress;
@@ -12,8 +9,10 @@ import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;

@@ -3,6 +3,7 @@ package io.runflat.replication.shard;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
+import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.control.protocol.ReportPositionsRequest.Reply;
 import io.runflat.control.protocol.ReportPositionsRequest.Search;
@@ -29,6 +30,10 @@ import java.util.stream.Stream;
  */
 final class PositionReporter {
     private static final long REPEAT_INTERVAL_MS = 250;
+
+    /** After a full restart, faster repetitions would leave the controller no time for the elections. */
+    private static final int MAX_REPEATED_REPLIES_PER_MS = 4;
+
     private static final long REQUEST_TIMEOUT_MS = 2_000;
 
     /** Bounds a response. The last range then covers all later ones. */
@@ -49,7 +54,8 @@ final class PositionReporter {
     private final List<Replica> newVoters = new ArrayList<>();
 
     private Map<ElectionId, Long> startTimesMs = new HashMap<>();
-    private long nextReportTimeMs;
+    private long nextRepeatTimeMs;
+    private boolean hasNewElection;
     private boolean requestInFlight;
     private boolean isSearching;
 
@@ -108,7 +114,7 @@ final class PositionReporter {
     }
 
     private void startReporting() {
-        nextReportTimeMs = 0;
+        hasNewElection = true;
         reportTask.activate();
     }
 
@@ -119,21 +125,31 @@ final class PositionReporter {
     }
 
     private boolean onTick() {
-        if (requestInFlight || shard.getTimeMs() < nextReportTimeMs) {
+        boolean isRepeatDue = shard.getTimeMs() >= nextRepeatTimeMs;
+        if (requestInFlight || !(isRepeatDue || hasNewElection)) {
             return true;
         }
+        hasNewElection = false;
+        // The report of a log search must be complete.
+        boolean isRepetition = isRepeatDue || isSearching;
         Map<ElectionId, Long> previousStartTimesMs = startTimesMs;
-        startTimesMs = new HashMap<>();
+        if (isRepetition) {
+            startTimesMs = new HashMap<>();
+        }
         ClusterImage image = shard.getImage();
         isSearching = isSearching && image.hasLogSearch();
         List<Reply> replies = findRecoveringLogs(image)
+                .filter(replica -> isRepetition || !previousStartTimesMs.containsKey(getElectionId(replica)))
                 .map(replica -> createReply(replica, previousStartTimesMs))
                 .toList();
         if (replies.isEmpty() && !isSearching) {
-            return false;
+            return !isRepetition;
         }
         requestInFlight = true;
-        nextReportTimeMs = shard.getTimeMs() + REPEAT_INTERVAL_MS;
+        if (isRepetition) {
+            nextRepeatTimeMs =
+                    shard.getTimeMs() + Math.max(REPEAT_INTERVAL_MS, replies.size() / MAX_REPEATED_REPLIES_PER_MS);
+        }
         // The replies omit the logs of a failed directory, which the controller may not know to have failed.
         boolean isSearchComplete = isSearching && !logs.hasDirectoryWithHealth(DirectoryHealth.FAILED);
         ReportPositionsRequest request = new ReportPositionsRequest(
@@ -143,7 +159,12 @@ final class PositionReporter {
                 isSearchComplete
                         ? new Search(image.version(), shardIndex, shardCount, logs.listKnownBrokerIds())
                         : null);
-        controller.send(request, REQUEST_TIMEOUT_MS, shard.getLoop(), _ -> requestInFlight = false);
+        controller.send(request, REQUEST_TIMEOUT_MS, shard.getLoop(), response -> {
+            requestInFlight = false;
+            if (response.error() != ControllerError.NONE) {
+                nextRepeatTimeMs = Math.min(nextRepeatTimeMs, shard.getTimeMs() + REPEAT_INTERVAL_MS);
+            }
+        });
         return true;
     }
 

@@ -42,10 +42,13 @@ final class Replica implements Partition, PartitionLog.Listener {
     private final ProposalBatcher proposals;
     private final ReplicationReceivers receivers;
     private final ReplicationSenders senders;
-    private final AppendAdmission admission;
+    private final BatchForwarder forwarder;
     private final RangeFetcher rangeFetcher;
     private final ReplicaReader reader;
     private final long openTimeNanos;
+
+    /** Null until the first batch or change of the leader. */
+    private @Nullable AppendAdmission admission;
 
     private @Nullable Leader leader;
     private @Nullable Follower follower;
@@ -68,7 +71,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         this.senders = senders;
         this.rangeFetcher = new RangeFetcher(state, repairs);
         this.reader = new ReplicaReader(state, rangeFetcher, peerReads, repairs);
-        this.admission = new AppendAdmission(state, reader, forwarder, this::findLeader, this::isLeadershipExpected);
+        this.forwarder = forwarder;
         log.setListener(this);
         log.setExpiryListener(this::onRecordsExpired);
         applyConfig();
@@ -81,6 +84,9 @@ final class Replica implements Partition, PartitionLog.Listener {
     }
 
     AppendAdmission getAdmission() {
+        if (admission == null) {
+            admission = new AppendAdmission(state, reader, forwarder, this::findLeader, this::isLeadershipExpected);
+        }
         return admission;
     }
 
@@ -114,7 +120,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         }
         if (info.leaderEpoch() != previous.leaderEpoch()) {
             stopRole();
-            admission.recordFormerLeader(previous.leader());
+            getAdmission().recordFormerLeader(previous.leader());
             startRole();
         } else if (leader != null) {
             leader.onPartitionEpochChanged();
@@ -122,7 +128,7 @@ final class Replica implements Partition, PartitionLog.Listener {
             follower.onPartitionEpochChanged();
         }
         rangeFetcher.requestBackfill();
-        admission.decideWaitingBatches();
+        decideWaitingBatches();
         state.notifyListeners();
     }
 
@@ -143,12 +149,14 @@ final class Replica implements Partition, PartitionLog.Listener {
         closed = true;
         stopRole();
         rangeFetcher.stop();
-        admission.decideWaitingBatches();
+        decideWaitingBatches();
         state.notifyListeners();
     }
 
     void decideWaitingBatches() {
-        admission.decideWaitingBatches();
+        if (admission != null) {
+            admission.decideWaitingBatches();
+        }
     }
 
     private void applyConfig() {
@@ -173,7 +181,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         int leaderId = state.getInfo().leader();
         if (leaderId == state.getShard().getBrokerId()) {
             leader = new Leader(state, proposals, senders);
-            admission.onElected();
+            getAdmission().onElected();
         } else if (leaderId != PartitionInfo.NO_BROKER) {
             follower = new Follower(state, receivers, rangeFetcher::requestBackfill);
         }
@@ -185,7 +193,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         leader = null;
         if (previousLeader != null) {
             previousLeader.resign();
-            admission.onLeaderResigned();
+            getAdmission().onLeaderResigned();
         }
         if (follower != null) {
             follower.stop();
@@ -206,7 +214,7 @@ final class Replica implements Partition, PartitionLog.Listener {
     public void onReadReady() {
         if (leader != null) {
             leader.onReadReady();
-            admission.decideWaitingBatches();
+            decideWaitingBatches();
         }
         state.notifyListeners();
     }
@@ -388,7 +396,7 @@ final class Replica implements Partition, PartitionLog.Listener {
     @Override
     public void append(AppendRequest request, AppendCallback callback) {
         appendTimes.recordAppend(this, state.getShard().getLoop().getClock().getMonotonicNanos());
-        admission.submitBatch(request, callback);
+        getAdmission().submitBatch(request, callback);
     }
 
     @Override

@@ -24,7 +24,9 @@ public final class ProducerTable implements ProducerHistory {
     /** Marks a batch from a placeholder or from a row of format version 1. It equals no computed checksum. */
     private static final int NO_CHECKSUM = 0;
 
-    private Long2LongHashMap rowsByProducerId = new Long2LongHashMap(MISSING);
+    /** Null until the first row. */
+    private @Nullable Long2LongHashMap rowsByProducerId;
+
     private RowArray rows = new RowArray();
     private UndoLog undoLog = new UndoLog();
     private InheritedRows inherited = new InheritedRows(new RowArray());
@@ -157,8 +159,9 @@ public final class ProducerTable implements ProducerHistory {
                 removeRow(row);
             }
         }
-        if (rows.getRowCount() < previousCount && rows.getRowCount() < rowsByProducerId.capacity() / 8) {
-            rowsByProducerId.compact();
+        if (rows.getRowCount() < previousCount
+                && rows.getRowCount() < getRowIndex().capacity() / 8) {
+            getRowIndex().compact();
         }
     }
 
@@ -193,7 +196,7 @@ public final class ProducerTable implements ProducerHistory {
         int startRow = rows.getRowCount();
         ProducerRows.decodeRows(rows, input, formatVersion, nowMs);
         for (int row = startRow; row < rows.getRowCount(); row++) {
-            if (rowsByProducerId.put(rows.getWord(row, PRODUCER_ID), row) != MISSING) {
+            if (getRowIndex().put(rows.getWord(row, PRODUCER_ID), row) != MISSING) {
                 throw new MalformedDataException("Producer " + rows.getWord(row, PRODUCER_ID) + " is repeated");
             }
         }
@@ -229,7 +232,7 @@ public final class ProducerTable implements ProducerHistory {
         if (row == MISSING) {
             row = rows.addRow();
             rows.setWord(row, PRODUCER_ID, batch.producerId());
-            rowsByProducerId.put(batch.producerId(), row);
+            getRowIndex().put(batch.producerId(), row);
         }
         if (rows.getBatchCount(row) > 0 && batch.baseOffset() <= rows.getBaseOffset(row, rows.getNewestSlot(row))) {
             return;
@@ -256,14 +259,21 @@ public final class ProducerTable implements ProducerHistory {
     }
 
     private int findRow(long producerId) {
-        return (int) rowsByProducerId.get(producerId);
+        return rowsByProducerId == null ? MISSING : (int) rowsByProducerId.get(producerId);
+    }
+
+    private Long2LongHashMap getRowIndex() {
+        if (rowsByProducerId == null) {
+            rowsByProducerId = new Long2LongHashMap(MISSING);
+        }
+        return rowsByProducerId;
     }
 
     private void removeRow(int row) {
-        rowsByProducerId.remove(rows.getWord(row, PRODUCER_ID));
+        getRowIndex().remove(rows.getWord(row, PRODUCER_ID));
         rows.removeRow(row);
         if (row < rows.getRowCount()) {
-            rowsByProducerId.put(rows.getWord(row, PRODUCER_ID), row);
+            getRowIndex().put(rows.getWord(row, PRODUCER_ID), row);
         }
     }
 

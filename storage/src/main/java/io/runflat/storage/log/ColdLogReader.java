@@ -10,6 +10,7 @@ import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.segment.Extent;
 import io.runflat.storage.segment.ReadResult;
 import io.runflat.storage.segment.SegmentQuery;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -30,8 +31,10 @@ final class ColdLogReader {
     private final JournaledLog log;
     private final DamageTracker damage;
     private final ColdCache cache;
-    private final NavigableMap<Long, Window> windowsByBaseOffset = new TreeMap<>();
-    private final Set<Long> loadingOffsets = new HashSet<>();
+    /** Shared and immutable until the first cold read, like {@link #loadingOffsets}. */
+    private NavigableMap<Long, Window> windowsByBaseOffset = Collections.emptyNavigableMap();
+
+    private Set<Long> loadingOffsets = Collections.emptySet();
 
     ColdLogReader(JournaledLog log, DamageTracker damage, ColdCache cache) {
         this.damage = damage;
@@ -81,6 +84,9 @@ final class ColdLogReader {
         }
         boolean isAtLimit = loadingOffsets.size() >= MAX_DEGRADED_READS
                 && cache.getServices().context().status().getHealth() == DirectoryHealth.DEGRADED;
+        if (loadingOffsets.isEmpty()) {
+            loadingOffsets = new HashSet<>();
+        }
         if (!isAtLimit && loadingOffsets.add(offset)) {
             CodeProbes.recordHit("storage.cold_read");
             Window previous = findPreviousWindow(offset);
@@ -162,6 +168,9 @@ final class ColdLogReader {
             cache.removeWindow(replaced);
         }
         cache.addWindow(window);
+        if (windowsByBaseOffset.isEmpty()) {
+            windowsByBaseOffset = new TreeMap<>();
+        }
         windowsByBaseOffset.put(window.chunk.getBaseOffset(), window);
     }
 }

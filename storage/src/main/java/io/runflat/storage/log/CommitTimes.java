@@ -2,6 +2,7 @@ package io.runflat.storage.log;
 
 import io.runflat.common.ClusterTime;
 import io.runflat.storage.segment.Extent;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,7 +17,7 @@ final class CommitTimes {
     private final ShardResources shard;
 
     /** All offsets below a key were committed by its monotonic time. */
-    private NavigableMap<Long, Long> timesByEndOffset = new TreeMap<>();
+    private NavigableMap<Long, Long> timesByEndOffset = Collections.emptyNavigableMap();
 
     private long committedOffset = -1;
     private long lastCommitMs;
@@ -31,12 +32,15 @@ final class CommitTimes {
     void stampExtents() {
         if (generation != state.getGeneration()) {
             generation = state.getGeneration();
-            timesByEndOffset.clear();
+            timesByEndOffset = Collections.emptyNavigableMap();
             committedOffset = -1;
         }
         if (committedOffset != state.tail.getCommittedOffset()) {
             committedOffset = state.tail.getCommittedOffset();
             lastCommitMs = shard.loop.getClock().getMonotonicMs();
+        }
+        if (state.extents.isEmpty()) {
+            return;
         }
         if (timesByEndOffset.ceilingKey(state.extents.findLastEnd(Long.MAX_VALUE)) == null) {
             NavigableMap<Long, Long> updated = new TreeMap<>();

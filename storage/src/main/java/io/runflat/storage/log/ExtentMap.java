@@ -54,6 +54,10 @@ final class ExtentMap {
         return Collections.unmodifiableCollection(holesByEndOffset.values());
     }
 
+    boolean isEmpty() {
+        return extentsByEndOffset.isEmpty();
+    }
+
     boolean hasHoles() {
         return !holesByEndOffset.isEmpty();
     }

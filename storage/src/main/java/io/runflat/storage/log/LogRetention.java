@@ -24,6 +24,9 @@ final class LogRetention {
 
     void checkRetention() {
         log.commitTimes.stampExtents();
+        if (state.extents.isEmpty()) {
+            return;
+        }
         sizes.removeOutdatedMeasurements();
         long endOffset = Math.max(findEndByTime(), findEndBySize());
         if (endOffset > state.getStartOffset()) {

@@ -4,6 +4,7 @@ import static io.runflat.common.Checks.checkFormat;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.storage.OffsetRange;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A set of offsets, as disjoint ranges that do not touch. */
 final class OffsetRanges {
-    private final NavigableMap<Long, OffsetRange> rangesByEndOffset = new TreeMap<>();
+    /** Shared and immutable until the first range, which most logs never have. */
+    private NavigableMap<Long, OffsetRange> rangesByEndOffset = Collections.emptyNavigableMap();
 
     boolean isEmpty() {
         return rangesByEndOffset.isEmpty();
@@ -97,7 +99,7 @@ final class OffsetRanges {
     }
 
     void decodeRanges(ByteBuf input) {
-        rangesByEndOffset.clear();
+        rangesByEndOffset = Collections.emptyNavigableMap();
         long previousEnd = -1;
         for (int count = input.readInt(); count > 0; count--) {
             OffsetRange range = new OffsetRange(input.readLong(), input.readLong());
@@ -113,6 +115,9 @@ final class OffsetRanges {
 
     private void putRange(long startOffset, long endOffset) {
         if (startOffset < endOffset) {
+            if (isEmpty()) {
+                rangesByEndOffset = new TreeMap<>();
+            }
             rangesByEndOffset.put(endOffset, new OffsetRange(startOffset, endOffset));
         }
     }

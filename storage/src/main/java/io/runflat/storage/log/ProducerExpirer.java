@@ -63,7 +63,9 @@ final class ProducerExpirer {
     void publishCount(Iterable<LogState> logs) {
         Map<TopicId, Long> counts = new HashMap<>();
         for (LogState log : logs) {
-            counts.merge(log.partitionId.topicId(), (long) log.producers.getProducerCount(), Long::sum);
+            if (log.producers.getProducerCount() > 0) {
+                counts.merge(log.partitionId.topicId(), (long) log.producers.getProducerCount(), Long::sum);
+            }
         }
         Map<TopicId, Long> changes = new HashMap<>(counts);
         publishedCounts.forEach((topicId, count) -> changes.merge(topicId, -count, Long::sum));
