@@ -32,6 +32,7 @@ public final class MetadataState {
     static final int MAX_DELETED_TOPIC_NAME_COUNT = 10_000;
 
     private final SortedMap<Integer, MetadataRecord.Broker> brokers = new TreeMap<>();
+    private final Map<Integer, MetadataRecord.Broker> brokersById = new HashMap<>();
     private final SortedMap<TopicId, TopicState> topics = new TreeMap<>();
     private final Map<TopicId, TopicState> topicsById = new HashMap<>();
     private final Map<String, TopicState> topicsByName = new HashMap<>();
@@ -94,12 +95,14 @@ public final class MetadataState {
 
     private void putBroker(MetadataRecord.Broker broker) {
         brokers.put(broker.info().id(), broker);
+        brokersById.put(broker.info().id(), broker);
         cachedBrokers = null;
         expectedBrokerIds.remove(broker.info().id());
     }
 
     private void removeBroker(int brokerId) {
         brokers.remove(brokerId);
+        brokersById.remove(brokerId);
         cachedBrokers = null;
         overrides = overrides.replaceValues(brokerId, Map.of());
     }
@@ -286,7 +289,7 @@ public final class MetadataState {
     }
 
     public MetadataRecord.@Nullable Broker findRegistration(int brokerId) {
-        return brokers.get(brokerId);
+        return brokersById.get(brokerId);
     }
 
     /** Returns a broker other than {@code brokerId} that has registered the directory, now or earlier. */
@@ -301,11 +304,11 @@ public final class MetadataState {
     }
 
     public MetadataRecord.Broker getRegistration(int brokerId) {
-        return Objects.requireNonNull(brokers.get(brokerId), "Broker is not registered");
+        return Objects.requireNonNull(brokersById.get(brokerId), "Broker is not registered");
     }
 
     public @Nullable BrokerInfo findBroker(int brokerId) {
-        MetadataRecord.Broker broker = brokers.get(brokerId);
+        MetadataRecord.Broker broker = brokersById.get(brokerId);
         return broker == null ? null : broker.info();
     }
 

@@ -64,6 +64,10 @@ public final class PartitionIndex {
             return this;
         }
 
+        public int getCount() {
+            return ordinals.cardinality();
+        }
+
         public Stream<PartitionId> streamIds() {
             return ordinals.stream()
                     .mapToObj(ordinal -> new PartitionId(getTopic(ordinal).getId(), indexes[ordinal]));

@@ -7,6 +7,7 @@ import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.Substitute.Role;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,7 +17,6 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Chooses the brokers of substitutes. A substitute never shares a rack with more of the other slots than its original
@@ -112,27 +112,36 @@ public final class SubstitutePlacer {
 
     /** The replicas before and after a reassignment count separately, since a move within a rack has it twice. */
     public boolean keepsRackSpread(PartitionInfo partition, int slot, BrokerInfo broker) {
-        return Stream.<IntPredicate>of(
-                        id -> !partition.addingReplicas().contains(id), partition.targetReplicas()::contains)
-                .filter(slots -> slots.test(slot))
-                .allMatch(slots -> countRackConflicts(partition, slots, slot, broker.id(), broker)
-                        <= countRackConflicts(partition, slots, slot, broker.id(), state.getBroker(slot)));
+        return keepsRackSpread(partition, id -> !partition.addingReplicas().contains(id), slot, broker)
+                && keepsRackSpread(partition, partition.targetReplicas()::contains, slot, broker);
+    }
+
+    private boolean keepsRackSpread(PartitionInfo partition, IntPredicate slots, int slot, BrokerInfo broker) {
+        BrokerInfo original = state.getBroker(slot);
+        return !slots.test(slot)
+                || Objects.equals(broker.rack(), original.rack())
+                || countRackConflicts(partition, slots, slot, broker.id(), broker)
+                        <= countRackConflicts(partition, slots, slot, broker.id(), original);
     }
 
     /** Counts the other {@code slots} that have a member, except {@code candidateId}, in the rack of {@code broker}. */
     private long countRackConflicts(
             PartitionInfo partition, IntPredicate slots, int slot, int candidateId, BrokerInfo broker) {
         String rack = broker.rack();
-        return rack == null
-                ? 0
-                : partition.replicas().stream()
-                        .filter(id -> id != candidateId
-                                && rack.equals(state.getBroker(id).rack()))
-                        .filter(id -> !isInSharedRack(partition, id))
-                        .map(partition::getSlot)
-                        .filter(otherSlot -> otherSlot != slot && slots.test(otherSlot))
-                        .distinct()
-                        .count();
+        List<Integer> conflictingSlots = new ArrayList<>();
+        for (int brokerId : partition.replicas()) {
+            int otherSlot = partition.getSlot(brokerId);
+            if (rack != null
+                    && brokerId != candidateId
+                    && otherSlot != slot
+                    && rack.equals(state.getBroker(brokerId).rack())
+                    && slots.test(otherSlot)
+                    && !isInSharedRack(partition, brokerId)
+                    && !conflictingSlots.contains(otherSlot)) {
+                conflictingSlots.add(otherSlot);
+            }
+        }
+        return conflictingSlots.size();
     }
 
     /** Such a substitute must not justify a second replica in its rack. */

@@ -84,17 +84,27 @@ public final class IsrProposals {
      * The ISR has replicas of distinct slots, each new member has one admission, and only {@code CHANGE_ISR} admits.
      */
     private static boolean isWellFormed(Proposal proposal, PartitionInfo partition) {
-        List<Integer> isr = proposal.isr();
-        List<Integer> added = isr.stream()
-                .filter(id -> !partition.isr().contains(id))
-                .sorted()
-                .toList();
-        List<Integer> admitted =
-                proposal.admissions().stream().map(Admission::brokerId).sorted().toList();
-        return partition.replicas().containsAll(isr)
-                && isr.stream().map(partition::getSlot).distinct().count() == isr.size()
-                && added.equals(admitted)
-                && (added.isEmpty() || proposal.action() == AlterPartitionsRequest.Action.CHANGE_ISR);
+        List<Integer> addedIds = new ArrayList<>();
+        List<Integer> slots = new ArrayList<>();
+        for (Integer brokerId : proposal.isr()) {
+            Integer slot = partition.getSlot(brokerId);
+            if (!partition.replicas().contains(brokerId) || slots.contains(slot)) {
+                return false;
+            }
+            slots.add(slot);
+            if (!partition.isr().contains(brokerId)) {
+                addedIds.add(brokerId);
+            }
+        }
+        if (!addedIds.isEmpty() && proposal.action() != AlterPartitionsRequest.Action.CHANGE_ISR) {
+            return false;
+        }
+        for (Admission admission : proposal.admissions()) {
+            if (!addedIds.remove(Integer.valueOf(admission.brokerId()))) {
+                return false;
+            }
+        }
+        return addedIds.isEmpty();
     }
 
     /**

@@ -65,6 +65,9 @@ final class LeadershipPolicy {
         if (change.isComplete(brokerId) != change.isComplete(otherId)) {
             return change.isComplete(brokerId);
         }
+        if (!change.hasSubstitutes()) {
+            return false;
+        }
         PartitionInfo partition = change.getCurrent();
         return partition.isPreferredMember(brokerId) && !partition.isPreferredMember(otherId);
     }

@@ -166,6 +166,10 @@ public final class PartitionChange {
         substitutes = List.copyOf(newSubstitutes);
     }
 
+    boolean hasSubstitutes() {
+        return !substitutes.isEmpty();
+    }
+
     boolean isComplete(int brokerId) {
         return !incompleteReplicas.contains(brokerId);
     }

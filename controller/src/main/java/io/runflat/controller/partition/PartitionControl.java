@@ -210,7 +210,7 @@ public final class PartitionControl {
      * its own.
      */
     public void reconcileBrokers(Set<Integer> brokerIds) {
-        substitutes.handleBrokerChange();
+        substitutes.handleBrokerChange(brokerIds);
         state.getPartitionIndex().createSelection().addReplicasOf(brokerIds).forEach((partitionId, partition) -> {
             if (!Collections.disjoint(brokerIds, partition.isr())) {
                 writeChange(partitionId, new PartitionChange(partition));

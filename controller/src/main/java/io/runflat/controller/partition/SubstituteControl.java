@@ -4,14 +4,18 @@ import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionIndex.Condition;
+import io.runflat.metadata.PartitionIndex.Selection;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,11 +24,13 @@ final class SubstituteControl {
     private static final Logger LOG = LoggerFactory.getLogger(SubstituteControl.class);
     private static final long MIN_PASS_INTERVAL_MS = 250;
 
-    /** A pass takes about 2 microseconds per affected partition, so passes use less than a tenth of the loop's time. */
-    private static final int PARTITIONS_PER_INTERVAL_MS = 40;
+    /** A broker change that affects more partitions does not wait for their substitutes. */
+    private static final int MAX_IMMEDIATE_PARTITION_COUNT = 1_000;
 
-    /** Beyond this, as when a rack fails, the changes of many brokers share the next periodic pass. */
-    private static final int MAX_IMMEDIATE_PARTITION_COUNT = 25_000;
+    /** About 3 ms, or 25 ms before the code is compiled. */
+    private static final int PARTITIONS_PER_TICK = 500;
+
+    private record Pass(SubstitutePolicy policy, Iterator<PartitionId> remainingIds) {}
 
     private final SubstituteConfig config;
     private final MetadataState state;
@@ -34,7 +40,9 @@ final class SubstituteControl {
     private final RackOutages rackOutages;
     private final LaggingReplicas laggingReplicas;
     private Set<Integer> replacedBrokerIds = Set.of();
-    private int affectedPartitionCount;
+    private @Nullable Pass pass;
+    private boolean isPassDeferred;
+    private long nextPassAgeMs = MIN_PASS_INTERVAL_MS;
     private long passAgeMs;
 
     SubstituteControl(
@@ -53,35 +61,72 @@ final class SubstituteControl {
 
     void advanceTime(long elapsedMs, IntPredicate hasSpareCapacity) {
         passAgeMs += elapsedMs;
-        if (passAgeMs >= Math.max(MIN_PASS_INTERVAL_MS, affectedPartitionCount / PARTITIONS_PER_INTERVAL_MS)) {
-            reconcilePartitions(hasSpareCapacity);
+        if (pass == null && passAgeMs >= nextPassAgeMs) {
+            pass = startPass(selectAffectedPartitions(), hasSpareCapacity);
+        }
+        if (pass != null) {
+            continuePass(pass, PARTITIONS_PER_TICK);
         }
     }
 
-    void handleBrokerChange() {
-        if (affectedPartitionCount <= MAX_IMMEDIATE_PARTITION_COUNT) {
-            reconcilePartitions(/* hasSpareCapacity= */ _ -> false);
+    /**
+     * Elections precede a large pass. A stopping broker gets its substitutes at once, since it would otherwise leave
+     * its ISRs without them.
+     */
+    void handleBrokerChange(Set<Integer> brokerIds) {
+        Selection selection = selectAffectedPartitions();
+        if (selection.getCount() <= MAX_IMMEDIATE_PARTITION_COUNT
+                || brokerIds.stream()
+                        .map(state::getBroker)
+                        .anyMatch(broker -> broker.shuttingDown() && !broker.fenced())) {
+            continuePass(startPass(selection, /* hasSpareCapacity= */ _ -> false), Integer.MAX_VALUE);
+        } else if (!isPassDeferred) {
+            isPassDeferred = true;
+            nextPassAgeMs = passAgeMs + MIN_PASS_INTERVAL_MS;
+            // Its policy has cached the conditions of the brokers.
+            pass = null;
         }
     }
 
-    private void reconcilePartitions(IntPredicate hasSpareCapacity) {
+    private Pass startPass(Selection selection, IntPredicate hasSpareCapacity) {
         long elapsedMs = passAgeMs;
         passAgeMs = 0;
+        nextPassAgeMs = MIN_PASS_INTERVAL_MS;
+        isPassDeferred = false;
         outages.advanceTime(elapsedMs);
         rackOutages.advanceTime(elapsedMs);
         laggingReplicas.advanceTime(elapsedMs);
-        Map<PartitionId, PartitionInfo> partitions = collectAffectedPartitions();
-        affectedPartitionCount = partitions.size();
-        SubstitutePolicy policy = new SubstitutePolicy(
-                config, state, outages, rackOutages, leadership, partitions.values(), hasSpareCapacity, elapsedMs);
-        partitions.forEach((partitionId, partition) -> {
-            PartitionChange change = new PartitionChange(partition);
-            policy.applyPolicy(partitionId, change, laggingReplicas.findOverdueBrokerIds(partitionId, partition));
-            if (change.hasChanges()) {
-                changeWriter.accept(partitionId, change);
+        Map<PartitionId, PartitionInfo> partitions = collectPartitions(selection);
+        return new Pass(
+                new SubstitutePolicy(
+                        config,
+                        state,
+                        outages,
+                        rackOutages,
+                        leadership,
+                        partitions.values(),
+                        hasSpareCapacity,
+                        elapsedMs),
+                List.copyOf(partitions.keySet()).iterator());
+    }
+
+    private void continuePass(Pass running, int maxPartitionCount) {
+        for (int count = 0; count < maxPartitionCount && running.remainingIds.hasNext(); count++) {
+            PartitionId partitionId = running.remainingIds.next();
+            PartitionInfo partition = state.findPartition(partitionId);
+            if (partition != null) {
+                PartitionChange change = new PartitionChange(partition);
+                running.policy.applyPolicy(
+                        partitionId, change, laggingReplicas.findOverdueBrokerIds(partitionId, partition));
+                if (change.hasChanges()) {
+                    changeWriter.accept(partitionId, change);
+                }
             }
-        });
-        logReplacements(policy.getReplacedBrokerIds());
+        }
+        if (!running.remainingIds.hasNext()) {
+            pass = null;
+            logReplacements(running.policy.getReplacedBrokerIds());
+        }
     }
 
     private void logReplacements(Set<Integer> currentIds) {
@@ -101,17 +146,21 @@ final class SubstituteControl {
         replacedBrokerIds = currentIds;
     }
 
-    private Map<PartitionId, PartitionInfo> collectAffectedPartitions() {
+    private Selection selectAffectedPartitions() {
         Set<Integer> unhealthyBrokerIds = state.getBrokers().stream()
                 .filter(SubstituteControl::needsSubstitutes)
                 .map(BrokerInfo::id)
                 .collect(Collectors.toSet());
-        Map<PartitionId, PartitionInfo> partitions = new LinkedHashMap<>();
-        state.getPartitionIndex()
+        return state.getPartitionIndex()
                 .createSelection()
                 .addMatches(Condition.HAS_SUBSTITUTES)
-                .addReplicasOf(unhealthyBrokerIds)
-                .forEach(partitions::put);
+                .addReplicasOf(unhealthyBrokerIds);
+    }
+
+    /** Adds the partitions with an overdue replica. */
+    private Map<PartitionId, PartitionInfo> collectPartitions(Selection selection) {
+        Map<PartitionId, PartitionInfo> partitions = new LinkedHashMap<>();
+        selection.forEach(partitions::put);
         for (PartitionId partitionId : laggingReplicas.getOverduePartitions()) {
             PartitionInfo partition = state.findPartition(partitionId);
             if (partition != null
