@@ -6,7 +6,7 @@
 
 **Cause.** The controller removed the demoted follower. The leader replaced only a demoted member, and broker 2 was not demoted.
 
-**Fix.** The [same rule](bug-stalled-disk-blocks-demoted-replica.md) as for a stalled disk. A leader that reaches no follower [remains open](bug-leader-choice-ignores-links.md).
+**Fix.** The [same rule](bug-stalled-disk-blocks-demoted-replica.md) as for a stalled disk. A leader that reaches no follower [was fixed later](bug-leader-choice-ignores-links.md).
 
 **Tests.** `IsrProposalTest.demotedFollowerReplacesALaggingMemberThatIsNotDemoted` fails without the fix.
 

@@ -27,3 +27,5 @@ A second broker that is really slow and has long transfers is demoted up to 120 
 
 - Smaller batches are not split (`SlowLinkTest.otherPartitionCommitsDuringTheTransfer`, at 160 kbit/s). That needs a window that adapts to the link, which would also limit ordinary traffic. Not built.
 - The [first demotion](bug-saturated-brokers-demoted-in-turn.md) and the return of the leadership each restart the transfer.
+
+**Later.** [One demotion rule](decisions/demotion.md) has replaced the demotion rules and tests of this entry.

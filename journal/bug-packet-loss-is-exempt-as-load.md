@@ -11,3 +11,5 @@
 **Cost.** A bulk load that pauses for 10 s demotes a leader again. Another tester counted 5 and 6 demotions in 110 s of such bursts, against 1 and 3.
 
 **Still open.** The controller does not know the load on a link, so a fault that moves directly to a successor is exempt: `faultThatDirectlyFollowsALinkDelayThatMovedIsDemotedAtOnce` is expected to fail.
+
+**Later.** [One demotion rule](decisions/demotion.md) has replaced the demotion rules and tests of this entry.

@@ -9,3 +9,5 @@
 **Not attempted.** A longer exemption would again hide a real fault after the load, which `faultIsDemotedAtOnceAfterALinkDelayThatMovedHasEnded` forbids.
 
 **Test.** `ImpairmentTest.periodicLinkDelayOfTheLeaderDemotesAtMostOneBroker`, expected to fail.
+
+**Later.** [One demotion rule](decisions/demotion.md) has replaced the demotion rules and tests of this entry.

@@ -15,3 +15,5 @@ until none has had it for 10 s. Ignoring the replication delay was rejected, bec
 
 **Still open.** The first demotion still happens (`delayThatMovesWithTheLeadershipDemotesNoBroker`, expected to fail). A load that also delays the probes has [its own rule](bug-saturated-link-rotates-leadership.md).
 Until the leadership has moved, the reports are the same as for a link with too little bandwidth, for which `replicationDelayOfASecondBrokerCountsIfItIsHigherOrLater` requires the demotion.
+
+**Later.** [One demotion rule](decisions/demotion.md) has replaced the demotion rules and tests of this entry.

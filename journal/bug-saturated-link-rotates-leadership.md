@@ -19,3 +19,5 @@ leadership, or after 120 s. A relapse of the first broker can then wait as long.
 
 **Still open.** The [first demotion](bug-saturated-brokers-demoted-in-turn.md) remains, and by reading recurs after 120 s. The second one in the real runs was not traced.
 The first may have been for replication alone, or for a delay that was still rising.
+
+**Later.** [One demotion rule](decisions/demotion.md) has replaced the demotion rules and tests of this entry.

@@ -32,7 +32,7 @@ class BlockedDirectoryTest {
         cluster.waitUntil(startBroker(healthy, blocked)::isDone, 20_000);
         cluster.scheduler.runForMs(500);
 
-        assertThat(cluster.getImage().brokers().get(1).isAdmissible(healthy.id)).isTrue();
+        assertThat(cluster.getImage().brokers().get(1).isHealthy(healthy.id)).isTrue();
         assertThat(cluster.getImage().brokers().get(1).getDirectoryHealth(blocked.id))
                 .isEqualTo(DirectoryHealth.FAILED);
         assertThat(blocked.started).isFalse();

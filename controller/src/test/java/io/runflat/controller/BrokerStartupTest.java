@@ -162,7 +162,7 @@ class BrokerStartupTest {
         cluster.restartBroker(1, oldCopy);
 
         assertThat(oldCopy.id).isNotEqualTo(original.directory.id);
-        assertThat(cluster.getImage().brokers().get(1).isAdmissible(oldCopy.id)).isTrue();
+        assertThat(cluster.getImage().brokers().get(1).isHealthy(oldCopy.id)).isTrue();
     }
 
     @Test

@@ -77,7 +77,11 @@ class ControllerFuzzTest extends FuzzTest {
                 false,
                 directories,
                 new HealthReport(
-                        HealthReport.Delay.NONE, 0, List.of(new HealthReport.Peer(2, HealthReport.Delay.NONE, true))));
+                        0,
+                        0,
+                        List.of(new HealthReport.Peer(2, true, new HealthReport.LateTime(500, 400))),
+                        null,
+                        null));
         seeds.add(FuzzMessage.encodeInput(
                 new FuzzMessage(1, Heartbeat.CODEC.encode(new Heartbeat(formationId, 1, status, 0)))));
         return seeds;

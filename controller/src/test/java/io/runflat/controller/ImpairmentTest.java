@@ -9,28 +9,31 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.Endpoint;
 import io.runflat.common.PartitionId;
-import io.runflat.control.protocol.AlterPartitionsRequest.Action;
-import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ControllerServices;
 import io.runflat.metadata.Impairment;
 import io.runflat.transport.ConnectionListener;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Slow and unreachable brokers, from the peers' probes to the controller's decision. */
 class ImpairmentTest {
     private static final long DETECTION_MS = 4_500;
 
+    private static final long BULK_BYTES_PER_SECOND = 50_000_000;
+
+    private final Map<Integer, Long> clientBytesByBroker = new HashMap<>();
     private TestCluster cluster;
     private PartitionId partitionId;
 
@@ -41,19 +44,22 @@ class ImpairmentTest {
         slowDown(1, delayMs, lossProbability);
         cluster.waitUntil(() -> cluster.getPartition(partitionId).leader() != 1, DETECTION_MS);
         assertThat(getImpairments()).isEqualTo(Map.of(1, SLOW_NETWORK));
-        assertThat(cluster.getPartition(partitionId).isr()).containsExactly(2, 3);
         assertImpairmentsStay(40_000);
+        assertThat(cluster.getPartition(partitionId).leader()).isNotEqualTo(1);
+        assertThat(cluster.getPartition(partitionId).isr()).containsExactly(1, 2, 3);
+        assertThat(cluster.getPartition(partitionId).replicas()).containsExactly(1, 2, 3);
 
         cluster.network.clearSlowdowns();
         assertImpairmentsStay(20_000);
         cluster.waitUntil(() -> getImpairments().isEmpty(), 7_000);
+        cluster.waitUntil(() -> cluster.getPartition(partitionId).leader() == 1, 2_000);
     }
 
     @ParameterizedTest
-    @CsvSource({"100, 300", "200, 1000", "100, 1500", "80, 100"})
-    void demotesBrokerWithRepeatedPauses(long pauseMs, long periodMs) {
+    @CsvSource({"100, 300, 4500", "200, 1000, 4500", "100, 1500, 7500", "80, 100, 4500"})
+    void demotesBrokerWithRepeatedPauses(long pauseMs, long periodMs, long timeoutMs) {
         startCluster(3);
-        for (long elapsedMs = 0; elapsedMs + periodMs <= DETECTION_MS; elapsedMs += periodMs) {
+        for (long elapsedMs = 0; elapsedMs + periodMs <= timeoutMs; elapsedMs += periodMs) {
             pauseBroker(1, pauseMs);
             cluster.scheduler.runForMs(periodMs - pauseMs);
         }
@@ -79,24 +85,82 @@ class ImpairmentTest {
         assertImpairmentsStay(60_000);
     }
 
-    @Test
-    void demotesOnlyTheSlowestOfTwoBrokers() {
-        startCluster(9);
-        slowDown(1, 45, 0);
-        slowDown(6, 150, 0);
-        cluster.scheduler.runForMs(10_000);
-        assertThat(getImpairments()).containsOnlyKeys(6);
+    @ParameterizedTest
+    @ValueSource(ints = {3, 12})
+    void ignoresJitterOfAllBrokers(int brokerCount) {
+        startCluster(brokerCount);
+        SplittableRandom random = new SplittableRandom(brokerCount);
+        IntStream.rangeClosed(1, brokerCount).forEach(brokerId -> scheduleJitter(brokerId, random));
+        assertImpairmentsStay(60_000);
+    }
+
+    /** Pauses the broker for 5 to 100 ms at random times, a tenth of the time. */
+    private void scheduleJitter(int brokerId, SplittableRandom random) {
+        cluster.scheduler.scheduleMs((long) (470 * random.nextExponential()), () -> {
+            cluster.getBroker(brokerId).process.pause();
+            cluster.scheduler.scheduleMs(random.nextInt(5, 100), () -> {
+                cluster.getBroker(brokerId).process.resume();
+                scheduleJitter(brokerId, random);
+            });
+        });
     }
 
     @Test
-    void brokerThatIsHealthyAgainMakesRoomForTheNextSlowOne() {
+    void thirdSlowBrokerWaitsForATokenAlthoughTheOthersHaveRecovered() {
+        startCluster(4);
+        for (int brokerId : List.of(1, 2)) {
+            slowDown(brokerId, 40, 0);
+            cluster.waitUntil(() -> getImpairments().containsKey(brokerId), DETECTION_MS);
+            cluster.network.clearSlowdowns();
+            cluster.waitUntil(() -> getImpairments().isEmpty(), 30_000);
+        }
+        slowDown(3, 40, 0);
+        assertImpairmentsStay(550_000);
+        cluster.waitUntil(() -> getImpairments().equals(Map.of(3, SLOW_NETWORK)), 10_000);
+    }
+
+    @Test
+    void demotesASecondSlowBrokerButMovesNoLeadershipToIt() {
         startCluster(9);
+        slowDown(1, 45, 0);
+        slowDown(2, 150, 0);
+        cluster.scheduler.runForMs(DETECTION_MS);
+        assertThat(getImpairments()).containsOnlyKeys(1, 2);
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(3);
+    }
+
+    @Test
+    void spreadsTheLeadershipsOfASlowBroker() {
+        startCluster(3);
+        List<PartitionId> partitionIds = IntStream.range(0, 5)
+                .mapToObj(index -> cluster.createPartition("led-" + index, 1, 2, 3))
+                .toList();
+        slowDown(1, 40, 0);
+        cluster.scheduler.runForMs(DETECTION_MS);
+        assertThat(Stream.concat(partitionIds.stream(), Stream.of(partitionId))
+                        .map(id -> cluster.getPartition(id).leader()))
+                .containsExactlyInAnyOrder(2, 2, 2, 3, 3, 3);
+    }
+
+    @Test
+    void failoverPrefersABrokerThatIsNotSlow() {
+        startCluster(3);
+        slowDown(2, 40, 0);
+        cluster.waitUntil(() -> !getImpairments().isEmpty(), DETECTION_MS);
+        cluster.crashBroker(1);
+        cluster.waitUntil(() -> cluster.getPartition(partitionId).leader() > 1, 2_000);
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(3);
+    }
+
+    @Test
+    void nextControllerKeepsADemotionUntilTheBrokerRecovers() {
+        startCluster(3);
         slowDown(1, 40, 0);
         cluster.waitUntil(() -> !getImpairments().isEmpty(), DETECTION_MS);
+        cluster.log.electLeader(TestCluster.SECOND_CONTROLLER);
+        assertImpairmentsStay(30_000);
         cluster.network.clearSlowdowns();
-        cluster.scheduler.runForMs(6_000);
-        slowDown(5, 40, 0);
-        cluster.waitUntil(() -> getImpairments().equals(Map.of(5, SLOW_NETWORK)), DETECTION_MS);
+        cluster.waitUntil(() -> getImpairments().isEmpty(), 27_000);
     }
 
     @Test
@@ -112,15 +176,13 @@ class ImpairmentTest {
     }
 
     @Test
-    void admitsSlowBrokerOnlyIfTheIsrNeedsIt() {
+    void admitsSlowBrokerToTheIsr() {
         startCluster(3);
         slowDown(3, 40, 0);
-        cluster.waitUntil(() -> cluster.getPartition(partitionId).isr().size() == 2, DETECTION_MS);
-        assertThat(cluster.sendProposal(partitionId, Action.CHANGE_ISR, 1, 2, 3))
-                .isEqualTo(ControllerError.INELIGIBLE_REPLICA);
-        cluster.crashBroker(2);
+        cluster.waitUntil(() -> !getImpairments().isEmpty(), DETECTION_MS);
+        cluster.changeIsr(partitionId, 1, 2);
         cluster.changeIsr(partitionId, 1, 2, 3);
-        assertThat(cluster.getPartition(partitionId).isr()).containsExactly(1, 3);
+        assertThat(cluster.getPartition(partitionId).isr()).containsExactly(1, 2, 3);
     }
 
     @ParameterizedTest
@@ -222,170 +284,50 @@ class ImpairmentTest {
 
         cluster.network.clearSlowdowns();
         cluster.network.unblockAllLinks();
-        assertImpairmentsStay(20_000);
+        cluster.waitUntil(() -> getImpairments().equals(Map.of(1, SLOW_NETWORK)), 6_000);
+        assertImpairmentsStay(15_000);
         cluster.waitUntil(() -> getImpairments().isEmpty(), 7_000);
     }
 
-    /** An unpaced producer fills the replication window of whichever broker leads its partition. */
     @Test
-    void delayThatMovesWithTheLeadershipDemotesAtMostOneBroker() {
+    void bulkLoadThatSaturatesTheLeadersLinkDemotesNoBroker() {
         startCluster(3);
-        assertThat(delayReplicationOfLeader(60, 120_000)).hasSizeLessThan(2);
-    }
-
-    @Test
-    @ExpectedToFail(value = "saturated-leader-demoted-once", withExceptions = AssertionError.class)
-    void delayThatMovesWithTheLeadershipDemotesNoBroker() {
-        startCluster(3);
-        assertThat(delayReplicationOfLeader(60, 30_000)).isEmpty();
-    }
-
-    /** A bulk load of small batches saturates the leader's link, which also delays its probes. */
-    @Test
-    void linkDelayThatMovesWithTheLeadershipDemotesAtMostOneBroker() {
-        startCluster(3);
-        assertThat(delayLinkOfLeader(30_000)).hasSizeLessThan(2);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"60, 110000", "300, 10000"})
-    void faultAfterALinkDelayThatMovedIsDemotedIfItIsHigherOrLasts(int delayMs, long timeoutMs) {
-        startCluster(3);
-        assertThat(delayLinkOfLeader(15_000)).containsExactly(1);
-        int leaderId = cluster.getPartition(partitionId).leader();
-        cluster.network.clearSlowdowns();
-        slowDown(leaderId, delayMs, 0);
-        cluster.waitUntil(() -> getImpairments().containsKey(leaderId), timeoutMs);
+        assertThat(delayLinkOfLeader(30_000, BULK_BYTES_PER_SECOND)).isEmpty();
     }
 
     @Test
-    void faultIsDemotedAtOnceAfterALinkDelayThatMovedHasEnded() {
-        assertFaultAfterAMovedLinkDelayIsDemoted(20_000);
-    }
-
-    @Test
-    @ExpectedToFail(value = "packet-loss-is-exempt-as-load", withExceptions = AssertionError.class)
-    void faultThatDirectlyFollowsALinkDelayThatMovedIsDemotedAtOnce() {
-        assertFaultAfterAMovedLinkDelayIsDemoted(0);
-    }
-
-    private void assertFaultAfterAMovedLinkDelayIsDemoted(long healthyMs) {
+    void periodicBulkLoadDemotesNoBroker() {
         startCluster(3);
-        assertThat(delayLinkOfLeader(15_000)).containsExactly(1);
-        cluster.network.clearSlowdowns();
-        cluster.scheduler.runForMs(healthyMs);
-        int leaderId = cluster.getPartition(partitionId).leader();
-        slowDown(leaderId, 60, 0);
-        cluster.waitUntil(() -> getImpairments().containsKey(leaderId), DETECTION_MS);
-    }
-
-    @Test
-    void linkDelayThatReturnsWithTheLeadershipDemotesNoFurtherBroker() {
-        startCluster(3);
-        assertThat(delayLinkOfLeader(30_000)).containsExactly(1);
-        cluster.changeIsr(partitionId, 1, 2, 3);
-        assertThat(delayLinkOfLeader(60_000)).isEmpty();
-        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(1);
-    }
-
-    @Test
-    @ExpectedToFail(value = "periodic-bulk-load-rotates-demotions", withExceptions = AssertionError.class)
-    void periodicLinkDelayOfTheLeaderDemotesAtMostOneBroker() {
-        startCluster(3);
-        Set<Integer> demotedIds = new TreeSet<>();
         for (int burstIndex = 0; burstIndex < 4; burstIndex++) {
-            demotedIds.addAll(delayLinkOfLeader(12_000));
-            cluster.network.clearSlowdowns();
-            cluster.scheduler.runForMs(15_000);
-        }
-
-        assertThat(demotedIds).hasSizeLessThan(2);
-    }
-
-    /** Each handover restarts the transfer. */
-    @Test
-    void longTransferThatMovesWithTheLeadershipDemotesAtMostOneBroker() {
-        startCluster(3);
-        reportLongTransfers(brokerId -> cluster.getPartition(partitionId).leader() == brokerId);
-        assertThat(delayLinkOfLeader(110_000)).hasSizeLessThan(2);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false, 10000", "true, 121000"})
-    void secondSlowBrokerIsDemotedAfterALongTransfer(boolean hasLongTransfer, long timeoutMs) {
-        startCluster(3);
-        reportLongTransfers(brokerId -> brokerId != 3 || hasLongTransfer);
-        slowDown(1, 40, 0);
-        cluster.waitUntil(() -> !getImpairments().isEmpty(), DETECTION_MS);
-        cluster.network.clearSlowdowns();
-        slowDown(3, 40, 0);
-        cluster.waitUntil(() -> getImpairments().containsKey(3), timeoutMs);
-    }
-
-    @Test
-    void brokerThatAloneHasLongTransfersIsDemotedAgain() {
-        startCluster(3);
-        reportLongTransfers(brokerId -> brokerId == 1);
-        for (int count = 0; count < 2; count++) {
-            cluster.waitUntil(() -> getImpairments().isEmpty(), 27_000);
-            slowDown(1, 40, 0);
-            cluster.waitUntil(() -> !getImpairments().isEmpty(), DETECTION_MS);
-            cluster.network.clearSlowdowns();
+            assertThat(delayLinkOfLeader(12_000, BULK_BYTES_PER_SECOND)).isEmpty();
+            assertImpairmentsStay(15_000);
         }
     }
 
-    private void reportLongTransfers(IntPredicate hasLongTransfer) {
-        IntStream.rangeClosed(1, 3)
-                .forEach(brokerId -> cluster.getBroker(brokerId)
-                        .lifecycle
-                        .getPeerMonitor()
-                        .setLongTransferSupplier(() -> hasLongTransfer.test(brokerId)));
+    @Test
+    void faultThatDirectlyFollowsABulkLoadIsDemotedAtOnce() {
+        startCluster(3);
+        assertThat(delayLinkOfLeader(15_000, BULK_BYTES_PER_SECOND)).isEmpty();
+        slowDown(1, 60, 0);
+        cluster.waitUntil(() -> getImpairments().containsKey(1), DETECTION_MS);
+    }
+
+    @Test
+    void unexplainedDelayThatMovesWithTheLeadershipDemotesAtMostTwoBrokers() {
+        startCluster(3);
+        assertThat(delayLinkOfLeader(120_000, 0)).hasSizeBetween(1, 2);
     }
 
     /** Returns the brokers that were demoted during {@code durationMs}. */
-    private Set<Integer> delayLinkOfLeader(long durationMs) {
+    private Set<Integer> delayLinkOfLeader(long durationMs, long clientBytesPerSecond) {
         Set<Integer> demotedIds = new TreeSet<>();
         for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 50) {
+            int leaderId = cluster.getPartition(partitionId).leader();
+            long totalBytes = clientBytesByBroker.merge(leaderId, clientBytesPerSecond / 20, Long::sum);
+            cluster.getBroker(leaderId).lifecycle.getPeerMonitor().setClientBytesSupplier(() -> totalBytes);
+            slowDown(leaderId, 60, 0);
+            cluster.scheduler.runForMs(50);
             cluster.network.clearSlowdowns();
-            slowDown(cluster.getPartition(partitionId).leader(), 60, 0);
-            cluster.scheduler.runForMs(50);
-            demotedIds.addAll(getImpairments().keySet());
-        }
-        return demotedIds;
-    }
-
-    @Test
-    void replicationDelayOfASecondBrokerCountsIfItIsHigherOrLater() {
-        startCluster(3);
-        assertThat(delayReplicationOfLeader(60, 30_000)).containsExactly(1);
-        int leaderId = cluster.getPartition(partitionId).leader();
-        assertThat(delayReplicationOfLeader(200, DETECTION_MS)).contains(leaderId);
-
-        cluster.scheduler.runForMs(120_000);
-        assertThat(getImpairments()).isEmpty();
-        assertThat(delayReplicationOfLeader(60, DETECTION_MS)).isNotEmpty();
-    }
-
-    @Test
-    void slowProbesDemoteABrokerDespiteADelayThatMovesWithTheLeadership() {
-        startCluster(3);
-        assertThat(delayReplicationOfLeader(60, 15_000)).containsExactly(1);
-        int leaderId = cluster.getPartition(partitionId).leader();
-        slowDown(leaderId, 40, 0);
-        assertThat(delayReplicationOfLeader(60, DETECTION_MS)).contains(leaderId);
-    }
-
-    /** Returns the brokers that were demoted during {@code durationMs}. */
-    private Set<Integer> delayReplicationOfLeader(long delayMs, long durationMs) {
-        Set<Integer> demotedIds = new TreeSet<>();
-        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 50) {
-            var monitor = cluster.getBroker(cluster.getPartition(partitionId).leader())
-                    .lifecycle
-                    .getPeerMonitor();
-            for (int followerId = 1; followerId <= 3; followerId++) {
-                monitor.addReplicationDelay(followerId, TimeUnit.MILLISECONDS.toNanos(delayMs));
-            }
-            cluster.scheduler.runForMs(50);
             demotedIds.addAll(getImpairments().keySet());
         }
         return demotedIds;
@@ -424,14 +366,15 @@ class ImpairmentTest {
     }
 
     @Test
-    @ExpectedToFail(value = "leader-choice-ignores-links", withExceptions = AssertionError.class)
     void leadershipMovesToTheConnectedReplicasInASplitIntoHalves() {
         splitSixBrokers();
         assertThat(cluster.getPartition(partitionId).leader()).isIn(2, 3);
+
+        cluster.network.unblockAllLinks();
+        cluster.waitUntil(() -> cluster.getPartition(partitionId).leader() == 4, 5_000);
     }
 
     @Test
-    @ExpectedToFail(value = "leader-choice-ignores-links", withExceptions = AssertionError.class)
     void degradedBrokerLeadsIfOnlyItReachesBothHealthyDisks() {
         startCluster(3);
         blockLinks(1, 3);
@@ -439,6 +382,11 @@ class ImpairmentTest {
         cluster.getBroker(2).directory.health = DirectoryHealth.DEGRADED;
         cluster.scheduler.runForMs(20_000);
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
+
+        cluster.changeIsr(partitionId, 1, 2, 3);
+        cluster.scheduler.runForMs(5_000);
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
+        assertThat(cluster.getPartition(partitionId).isr()).containsExactly(1, 2, 3);
     }
 
     private void splitSixBrokers() {

@@ -262,7 +262,7 @@ public final class BrokerLifecycle {
                             publisher.getAppliedImage().version(),
                             shutdown.isStarted(),
                             directories.getStatuses(),
-                            peerMonitor.createReport().addControllerProbeAge(controllerProber.getReportedAgeMs()),
+                            peerMonitor.createReport(controllerProber.getReportedAgeMs()),
                             identity.bootstrapUser());
             return new Heartbeat(
                     verifier.getFormationId(),

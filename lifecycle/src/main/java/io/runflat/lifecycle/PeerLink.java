@@ -5,10 +5,11 @@ import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.control.protocol.ControllerServices;
 import io.runflat.control.protocol.HealthReport;
-import io.runflat.control.protocol.HealthReport.Delay;
 import io.runflat.control.protocol.PeerProbe;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.transport.Transport;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Probes one incarnation of a peer. Only one probe is in flight, so a lost packet costs a retransmission timeout, and
@@ -36,8 +37,8 @@ final class PeerLink implements ControllerLink.Listener {
     private final EventLoop loop;
     private final WallClocks wallClocks;
     private final ControllerLink link;
-    private final DelayWindow probeDelays;
-    private final DelayWindow replicationDelays;
+    private final LongSupplier lateThresholdMs;
+    private final LateProbeWindow lateProbes;
     private boolean probeInFlight;
     private boolean awaitingResponse = true;
     private long remainingIdleTimeMs = FIRST_RESPONSE_TIMEOUT_MS;
@@ -55,15 +56,16 @@ final class PeerLink implements ControllerLink.Listener {
             BrokerInfo peer,
             EventLoop loop,
             Transport transport,
-            WallClocks wallClocks) {
+            WallClocks wallClocks,
+            LongSupplier lateThresholdMs) {
         this.localBrokerId = localBrokerId;
         this.formationId = formationId;
         this.peer = peer;
         this.clockName = "broker-" + peer.id();
         this.loop = loop;
         this.wallClocks = wallClocks;
-        this.probeDelays = new DelayWindow(loop.getClock().getMonotonicMs());
-        this.replicationDelays = new DelayWindow(loop.getClock().getMonotonicMs());
+        this.lateThresholdMs = lateThresholdMs;
+        this.lateProbes = new LateProbeWindow(loop.getClock().getMonotonicMs());
         this.link = new ControllerLink(transport, loop, peer::internalEndpoint, ControllerServices.PEER_PROBES, this);
         link.connect();
     }
@@ -82,17 +84,11 @@ final class PeerLink implements ControllerLink.Listener {
     }
 
     /** Thread-safe. */
-    void addReplicationDelay(long delayNanos) {
-        replicationDelays.addSample(delayNanos);
-    }
-
-    /** Peaks of the replication delay do not count, because one expensive client request causes them too. */
     HealthReport.Peer createReport() {
-        Delay measured = replicationDelays.getDelay();
-        Delay replication = new Delay(measured.sustainedMs(), 0, measured.maxMeanMs(), 0);
-        Delay probes = probeDelays.getDelay();
-        Delay roundTrip = probes.computeMaximum(replication);
-        return new HealthReport.Peer(peer.id(), roundTrip, isUnreachable(), roundTrip.equals(probes) ? null : probes);
+        return new HealthReport.Peer(
+                peer.id(),
+                isUnreachable(),
+                lateProbes.computeLateTime(loop.getClock().getMonotonicMs()));
     }
 
     void sendProbe() {
@@ -114,9 +110,6 @@ final class PeerLink implements ControllerLink.Listener {
         if (awaitingResponse) {
             remainingIdleTimeMs -= ControllerLink.TICK_MS;
         }
-        long nowMs = loop.getClock().getMonotonicMs();
-        probeDelays.advanceTime(nowMs);
-        replicationDelays.advanceTime(nowMs);
     }
 
     /** Replaces a working connection to {@code endpoint}, so that the peer is unreachable until a new one works. */
@@ -151,7 +144,10 @@ final class PeerLink implements ControllerLink.Listener {
         }
         remainingIdleTimeMs = UNREACHABLE_IDLE_TIME_MS;
         fencedVersion = response.senderFenced() ? response.metadataVersion() : -1;
-        probeDelays.addSample(loop.getClock().getMonotonicNanos() - response.requestTimeNanos());
+        long roundTripNanos = loop.getClock().getMonotonicNanos() - response.requestTimeNanos();
+        lateProbes.addResponse(
+                loop.getClock().getMonotonicMs(),
+                roundTripNanos > TimeUnit.MILLISECONDS.toNanos(lateThresholdMs.getAsLong()));
         wallClocks.addReading(clockName, response.wallClockMs(), response.requestTimeNanos());
     }
 

@@ -7,9 +7,9 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.ScheduledTask;
 import io.runflat.control.protocol.ControllerServices;
 import io.runflat.control.protocol.HealthReport;
-import io.runflat.control.protocol.HealthReport.Delay;
 import io.runflat.control.protocol.PeerProbe;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
@@ -19,18 +19,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A broker's view of its peers and of its own scheduling. It supplies the {@link HealthReport} and the peers' clock
- * readings, and finds out whether the broker is isolated. The public methods are thread-safe; the rest belongs to the
- * control loop.
+ * A broker's view of its peers and of its own load. It supplies the {@link HealthReport} and the peers' clock readings,
+ * and finds out whether the broker is isolated. The public methods are thread-safe; the rest belongs to the control
+ * loop.
  */
 public final class PeerMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
@@ -53,11 +52,11 @@ public final class PeerMonitor {
     private final ImagePublisher publisher;
     private final Map<Integer, PeerLink> links = new ConcurrentSkipListMap<>();
     private final Queue<PeerLink> probeOrder = new ArrayDeque<>();
-    private final List<SchedulingMonitor> schedulingMonitors = new CopyOnWriteArrayList<>();
+    private final LoadMeter load;
     private volatile Consumer<Boolean> isolationListener = _ -> {};
     private volatile Runnable unresponsivePeerListener = () -> {};
     private volatile Supplier<List<PartitionId>> stalledPartitionSupplier = List::of;
-    private volatile BooleanSupplier longTransferSupplier = () -> false;
+    private volatile LongSupplier clientBytesSupplier = () -> 0;
     private @Nullable ScheduledTask probeTask;
     private ClusterImage peersImage = ClusterImage.EMPTY;
     private Peers peers = Peers.NONE;
@@ -71,10 +70,7 @@ public final class PeerMonitor {
         this.transport = transport;
         this.wallClocks = wallClocks;
         this.publisher = publisher;
-    }
-
-    public void monitorLoop(EventLoop monitoredLoop) {
-        schedulingMonitors.add(new SchedulingMonitor(monitoredLoop));
+        this.load = new LoadMeter(loop.getClock());
     }
 
     /**
@@ -86,14 +82,6 @@ public final class PeerMonitor {
         return new MonitoredTransport(
                 transport,
                 endpoint -> loop.execute(() -> links.values().forEach(link -> link.handleConnectFailure(endpoint))));
-    }
-
-    /** Records how long a follower took to answer a message with live data. */
-    public void addReplicationDelay(int followerId, long delayNanos) {
-        PeerLink link = links.get(followerId);
-        if (link != null) {
-            link.addReplicationDelay(delayNanos);
-        }
     }
 
     /**
@@ -122,29 +110,29 @@ public final class PeerMonitor {
         stalledPartitionSupplier = supplier;
     }
 
-    /** {@code supplier} must be thread-safe. See {@link HealthReport#longTransfer}. */
-    public void setLongTransferSupplier(BooleanSupplier supplier) {
-        longTransferSupplier = supplier;
+    /** {@code supplier} must be thread-safe, and return the total of the produced and fetched bytes. */
+    public void setClientBytesSupplier(LongSupplier supplier) {
+        clientBytesSupplier = supplier;
     }
 
-    public HealthReport createReport() {
+    public List<HealthReport.Peer> listPeerReports() {
+        return links.values().stream().map(PeerLink::createReport).toList();
+    }
+
+    HealthReport createReport(@Nullable Long controllerProbeAgeMs) {
         List<PartitionId> stalledPartitions = stalledPartitionSupplier.get();
         return new HealthReport(
-                schedulingMonitors.stream().map(SchedulingMonitor::getDelay).reduce(Delay.NONE, Delay::computeMaximum),
-                schedulingMonitors.stream()
-                        .mapToInt(SchedulingMonitor::getUsagePercent)
-                        .max()
-                        .orElse(0),
-                links.values().stream().map(PeerLink::createReport).toList(),
+                load.getCpuPercent(),
+                load.getPeakClientBytesPerSecond(),
+                listPeerReports(),
                 stalledPartitions.isEmpty() ? null : stalledPartitions,
-                null,
-                longTransferSupplier.getAsBoolean() ? Boolean.TRUE : null);
+                controllerProbeAgeMs);
     }
 
     /** Thread-safe. */
     void start() {
         transport.registerService(ControllerServices.PEER_PROBES, loop, ProbeResponder::new);
-        monitorLoop(loop);
+
         loop.execute(() -> probeTask = loop.schedulePeriodic(PROBE_INTERVAL_MS, this::sendProbes));
     }
 
@@ -154,6 +142,9 @@ public final class PeerMonitor {
         links.values().forEach(PeerLink::handleTick);
         if (elapsedMs % PEER_UPDATE_INTERVAL_MS == 0) {
             updatePeers();
+        }
+        if (elapsedMs % LoadMeter.INTERVAL_MS == 0) {
+            load.takeSample(clientBytesSupplier.getAsLong());
         }
         updateIsolation();
     }
@@ -176,7 +167,14 @@ public final class PeerMonitor {
         for (int peerId : peers.brokerIds()) {
             BrokerInfo peer = findProbedPeer(image, peerId);
             if (peer != null && !links.containsKey(peerId)) {
-                PeerLink link = new PeerLink(brokerId, image.formationId(), peer, loop, transport, wallClocks);
+                PeerLink link = new PeerLink(
+                        brokerId,
+                        image.formationId(),
+                        peer,
+                        loop,
+                        transport,
+                        wallClocks,
+                        () -> getLateThresholdMs(peerId));
                 links.put(peerId, link);
                 probeOrder.add(link);
             }
@@ -187,9 +185,14 @@ public final class PeerMonitor {
         if (probeTask != null) {
             probeTask.cancel();
         }
-        schedulingMonitors.forEach(SchedulingMonitor::close);
+
         peers = Peers.NONE;
         updateLinks();
+    }
+
+    private long getLateThresholdMs(int peerId) {
+        BrokerOverrides overrides = publisher.getAppliedImage().overrides();
+        return Math.max(overrides.getSlowBrokerMinDelayMs(brokerId), overrides.getSlowBrokerMinDelayMs(peerId));
     }
 
     private void reportIfFenced(int peerId) {

@@ -58,8 +58,13 @@ public record BrokerInfo(
                 .anyMatch(damaged -> damaged != null && damaged.contains(partitionId));
     }
 
-    /** Returns whether a replica in {@code directoryId} may join any ISR. */
-    public boolean isAdmissible(DirectoryId directoryId) {
+    /** Returns whether the broker is demoted only from its leaderships. */
+    public boolean isSlow() {
+        return impairment == Impairment.SLOW_NETWORK || impairment == Impairment.SLOW_PROCESS;
+    }
+
+    /** Returns whether a replica in {@code directoryId} should get leaderships, readers and new data. */
+    public boolean isHealthy(DirectoryId directoryId) {
         return !fenced
                 && !shuttingDown
                 && impairment == null

@@ -30,7 +30,7 @@ public enum BrokerSetting {
     SLOW_BROKER_MIN_DELAY_MS(
             "slow.broker.min.delay.ms",
             TopicSetting.Type.LONG,
-            "By how much the broker's delay must exceed that of the others before it is demoted.");
+            "The round trip above which a probe to or from the broker counts as late.");
 
     public static final String ALL_DIRECTORIES = "*";
 

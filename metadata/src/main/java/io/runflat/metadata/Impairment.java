@@ -2,15 +2,12 @@ package io.runflat.metadata;
 
 import io.runflat.common.WireTag;
 
-/**
- * Why a running broker is demoted: it loses its leaderships and leaves the ISRs. The order of the constants is the
- * stored format.
- */
+/** Why a running broker is demoted: it loses its leaderships. An unreachable one also leaves the ISRs. */
 public enum Impairment {
-    /** Most of its peers see a much higher delay than the other links have. */
+    /** Most of its links are late much more often than the others, in both directions. */
     @WireTag(0)
     SLOW_NETWORK,
-    /** Its threads are paused or wait for a CPU much longer than those of the other brokers. */
+    /** Only its peers see that delay, so its threads are paused or wait for a CPU. */
     @WireTag(1)
     SLOW_PROCESS,
     /**

@@ -392,7 +392,11 @@ public record PartitionInfo(
     public boolean hasIsrPrecedence(
             int brokerId, ReplicaCondition condition, int otherId, ReplicaCondition otherCondition) {
         if (condition != otherCondition) {
-            return condition.isBetterThan(otherCondition);
+            // A degraded replica leads if only it reaches two healthy disks, and then needs both.
+            return condition.isBetterThan(otherCondition)
+                    || (otherId == leader
+                            && otherCondition == ReplicaCondition.DEGRADED
+                            && condition == ReplicaCondition.UNREACHABLE);
         }
         return targetReplicas.contains(brokerId)
                 && isRetainedTarget(brokerId)

@@ -5,8 +5,8 @@ import java.util.Comparator;
 
 /** How well a replica can serve, from best to worst. */
 public enum ReplicaCondition {
+    /** Includes a slow broker, which delays no quorum as a follower. */
     HEALTHY,
-    SLOW,
     DEGRADED,
     UNREACHABLE,
     FULL,
@@ -24,11 +24,7 @@ public enum ReplicaCondition {
         if (broker.fenced() || directoryCondition == UNAVAILABLE) {
             return UNAVAILABLE;
         }
-        ReplicaCondition brokerCondition = switch (broker.impairment()) {
-            case null -> HEALTHY;
-            case SLOW_NETWORK, SLOW_PROCESS -> SLOW;
-            case UNREACHABLE_PEERS -> UNREACHABLE;
-        };
+        ReplicaCondition brokerCondition = broker.impairment() == Impairment.UNREACHABLE_PEERS ? UNREACHABLE : HEALTHY;
         if (broker.shuttingDown()) {
             return SHUTTING_DOWN;
         }

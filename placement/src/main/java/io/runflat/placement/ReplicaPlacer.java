@@ -89,7 +89,7 @@ public final class ReplicaPlacer {
     }
 
     public static boolean isAvailable(BrokerInfo broker) {
-        return broker.directories().stream().anyMatch(directory -> broker.isAdmissible(directory.id()));
+        return broker.directories().stream().anyMatch(directory -> broker.isHealthy(directory.id()));
     }
 
     private void countPartitions(PartitionIndex.Assignment assignment, int count) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.metadata.CommitRule;
 import io.runflat.storage.StorageConfig;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,18 +55,6 @@ class BatchFragmentTest {
     }
 
     @Test
-    void leaderReportsALongTransferUntilShortlyAfterItsEnd() {
-        leader.appendLargeBatch(0, BATCH_BYTES);
-        cluster.scheduler.runForMs(400);
-        assertThat(leader.hasLongTransfer()).isFalse();
-        cluster.scheduler.runForMs(200);
-        assertThat(leader.hasLongTransfer()).isTrue();
-
-        cluster.scheduler.runForMs(10_000);
-        assertThat(leader.hasLongTransfer()).isFalse();
-    }
-
-    @Test
     void waitForTheFragmentWindowDoesNotShrinkTheIsr() {
         startLatencyBoundTransfer();
         cluster.scheduler.runForMs(3_000);
@@ -84,20 +71,6 @@ class BatchFragmentTest {
         cluster.scheduler.runForMs(400);
 
         assertThat(cluster.proposals).isNotEmpty();
-    }
-
-    @Test
-    void batchGivesOneDelaySample() {
-        List<Long> delaysNanos = new ArrayList<>();
-        leader.setDelayListener((followerId, delayNanos) -> {
-            if (followerId == 2) {
-                delaysNanos.add(delayNanos);
-            }
-        });
-        leader.appendLargeBatch(0, BATCH_BYTES);
-        cluster.scheduler.runForMs(6_950);
-
-        assertThat(delaysNanos).hasSize(1);
     }
 
     /** Each of the three batches needs 14 round trips of about 30 ms to broker 3. */

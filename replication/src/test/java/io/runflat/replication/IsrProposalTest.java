@@ -157,7 +157,7 @@ class IsrProposalTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void readmissionBackoffEndsOnceTheIsrDependsOnAWorseMember(boolean isMemberSlow) {
+    void readmissionBackoffEndsOnceTheIsrDependsOnAWorseMember(boolean isMemberDemoted) {
         cluster.setCommitRule(CommitRule.ALL_MEMBERS);
         cluster.isolate(3);
         leader.append(7);
@@ -167,8 +167,8 @@ class IsrProposalTest {
         cluster.network.unblockAllLinks();
         assertNoAdmissionIsProposed(200);
 
-        if (isMemberSlow) {
-            cluster.getBroker(2).impairment = Impairment.SLOW_PROCESS;
+        if (isMemberDemoted) {
+            cluster.getBroker(2).impairment = Impairment.UNREACHABLE_PEERS;
             cluster.publishImage();
         } else {
             degradeMemberDisk();

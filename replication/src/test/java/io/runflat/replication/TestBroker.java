@@ -245,14 +245,6 @@ final class TestBroker {
         return manager.getStalledPartitions();
     }
 
-    void setDelayListener(BiConsumer<Integer, Long> listener) {
-        manager.setDelayListener(listener::accept);
-    }
-
-    boolean hasLongTransfer() {
-        return manager.hasLongTransfer();
-    }
-
     void setClientInput(ClientInput input) {
         manager.setClientInput(input);
     }

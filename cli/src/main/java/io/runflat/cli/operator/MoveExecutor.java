@@ -203,7 +203,7 @@ final class MoveExecutor {
             BrokerInfo broker = image.brokers().get(brokerId);
             String reason = switch (ReassignmentPlanner.evaluateTarget(image, partition, brokerId)) {
                 case HEALTHY -> null;
-                case SLOW, UNREACHABLE -> "which is demoted";
+                case UNREACHABLE -> "which is demoted";
                 case DEGRADED -> "whose directory is degraded";
                 case FULL -> "whose directory is full";
                 case SHUTTING_DOWN -> "which is shutting down";

@@ -127,7 +127,7 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean 
         long otherHealthyCount = info.getCompleteIsr().stream()
                 .filter(id -> id != brokerId
                         && !damagedReplicas.contains(id)
-                        && ClusterConnection.requireBroker(image, id).isAdmissible(info.getDirectoryId(id)))
+                        && ClusterConnection.requireBroker(image, id).isHealthy(info.getDirectoryId(id)))
                 .count();
         // A replica outside the ISR may have the only good copy of a damaged or absent range.
         List<Integer> neededReplicas =

@@ -64,7 +64,7 @@ public final class BrokerControl {
         this.partitions = partitions;
         this.prober = prober;
         this.loop = loop;
-        this.impairments = new ImpairmentControl(state, this::getSession, this::writeImpairment);
+        this.impairments = new ImpairmentControl(state, this::getSession, partitions, this::writeImpairment);
         for (BrokerInfo broker : state.getBrokers()) {
             sessions.put(broker.id(), new BrokerSession(broker.fenced(), writer.getWrittenVersion()));
         }

@@ -29,7 +29,7 @@ public final class BrokerSession {
     private static final long APPLY_STALL_TIMEOUT_MS = 10_000;
 
     private static final long WAL_STALL_TIMEOUT_MS = 2_000;
-    private static final int MAX_SPARE_LOOP_USAGE_PERCENT = 70;
+    private static final int MAX_SPARE_CPU_PERCENT = 70;
 
     private final Map<DirectoryId, ProgressTimer> durableSequences = new HashMap<>();
     private final ProgressTimer receivedVersion = new ProgressTimer();
@@ -37,7 +37,7 @@ public final class BrokerSession {
     /** Whether the broker was already fenced when this controller became active, and has been unresponsive since. */
     private boolean absent;
 
-    private final ImpairmentHistory impairmentHistory = new ImpairmentHistory();
+    private final UnreachableHistory unreachableHistory = new UnreachableHistory();
     private @Nullable HealthReport healthReport;
     private boolean expired;
     private boolean processEnded;
@@ -109,13 +109,13 @@ public final class BrokerSession {
         return healthReport;
     }
 
-    /** Returns whether the broker has reported that its busiest event loop can take more work. */
+    /** Returns whether the broker has reported that its cores can take more work. */
     boolean hasSpareCapacity() {
-        return healthReport != null && healthReport.loopUsagePercent() < MAX_SPARE_LOOP_USAGE_PERCENT;
+        return healthReport != null && healthReport.loopUsagePercent() < MAX_SPARE_CPU_PERCENT;
     }
 
-    ImpairmentHistory getImpairmentHistory() {
-        return impairmentHistory;
+    UnreachableHistory getUnreachableHistory() {
+        return unreachableHistory;
     }
 
     void markExpired() {

@@ -1,8 +1,10 @@
 package io.runflat.controller.broker;
 
 import io.runflat.control.protocol.HealthReport;
+import io.runflat.controller.partition.BrokerLink;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -51,6 +53,13 @@ final class Connectivity {
                 }
             }
         });
+    }
+
+    List<BrokerLink> listBrokenLinks() {
+        return unreachablePeers.entrySet().stream()
+                .flatMap(entry -> entry.getValue().stream().map(peerId -> BrokerLink.create(entry.getKey(), peerId)))
+                .distinct()
+                .toList();
     }
 
     /**

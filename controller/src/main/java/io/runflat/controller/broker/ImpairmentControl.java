@@ -2,18 +2,21 @@ package io.runflat.controller.broker;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.control.protocol.HealthReport;
-import io.runflat.controller.broker.ClusterHealth.Outlier;
+import io.runflat.controller.partition.BrokerLink;
+import io.runflat.controller.partition.PartitionControl;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.Impairment;
 import io.runflat.metadata.MetadataState;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,16 +29,11 @@ final class ImpairmentControl {
     /** Outlasts the reports that were created during a pause of the peer. */
     private static final long UNREACHABLE_CONFIRMATION_MS = 600;
 
-    /** A JVM that has just started is slow until its code is compiled. */
-    private static final long WARM_UP_MS = 10_000;
-
-    /** CPU starvation is intermittent, so no broker counts as slow for this long after it. */
-    private static final long STARVATION_MEMORY_MS = 10_000;
-
-    private static final int BROKERS_PER_SLOW_BROKER = 10;
-
     /** Allows for one of three racks. */
     private static final int BROKERS_PER_UNREACHABLE_BROKER = 3;
+
+    /** Lets the receivers report the load of one round of handovers before the next. */
+    private static final long HANDOVER_INTERVAL_MS = 4_000;
 
     interface Writer {
         void writeImpairment(BrokerInfo broker, @Nullable Impairment impairment);
@@ -43,17 +41,19 @@ final class ImpairmentControl {
 
     private final MetadataState state;
     private final IntFunction<BrokerSession> getSession;
+    private final PartitionControl partitions;
     private final Writer writer;
-    private final LoadDelay loadDelay;
-    private final TransferDelay transferDelay = new TransferDelay();
+    private final SlowBrokers slowBrokers = new SlowBrokers();
+    private Map<BrokerLink, Long> brokenLinkAgesMs = Map.of();
     private long elapsedMs;
-    private long remainingStarvationMs;
+    private long handoverAgeMs;
 
-    ImpairmentControl(MetadataState state, IntFunction<BrokerSession> getSession, Writer writer) {
+    ImpairmentControl(
+            MetadataState state, IntFunction<BrokerSession> getSession, PartitionControl partitions, Writer writer) {
         this.state = state;
         this.getSession = getSession;
+        this.partitions = partitions;
         this.writer = writer;
-        this.loadDelay = new LoadDelay(state);
     }
 
     void advanceTime(long tickMs) {
@@ -61,23 +61,16 @@ final class ImpairmentControl {
         if (elapsedMs < EVALUATION_INTERVAL_MS) {
             return;
         }
-        ClusterHealth health =
-                new ClusterHealth(collectReports(_ -> true), state.getBrokerOverrides()::getSlowBrokerMinDelayMs);
         Connectivity connectivity = new Connectivity(collectReports(session -> !session.isUnresponsive()));
-        List<BrokerInfo> brokers =
-                state.getBrokers().stream().filter(broker -> !broker.fenced()).toList();
-        for (BrokerInfo broker : brokers) {
-            updateHistory(broker, health, connectivity);
-        }
-        remainingStarvationMs =
-                health.isStarved() ? STARVATION_MEMORY_MS : Math.max(0, remainingStarvationMs - elapsedMs);
-        loadDelay.advanceTime(elapsedMs);
-        transferDelay.advanceTime(elapsedMs, health);
+        listUnfencedBrokers().forEach(broker -> updateHistory(broker, connectivity));
+        demoteUnreachableBroker(connectivity);
+        updateBrokenLinks(connectivity);
+        updateSlowBrokers();
         elapsedMs = 0;
-        demoteUnreachableBroker(brokers, connectivity);
-        if (remainingStarvationMs == 0) {
-            demoteSlowBroker(brokers, health);
-        }
+    }
+
+    private List<BrokerInfo> listUnfencedBrokers() {
+        return state.getBrokers().stream().filter(broker -> !broker.fenced()).toList();
     }
 
     private SortedMap<Integer, HealthReport> collectReports(Predicate<BrokerSession> isIncluded) {
@@ -92,13 +85,53 @@ final class ImpairmentControl {
         return reports;
     }
 
-    private void updateHistory(BrokerInfo broker, ClusterHealth health, Connectivity connectivity) {
-        ImpairmentHistory history = getHistory(broker);
-        boolean hasLostPeers = countLostPeers(broker, connectivity) > 0;
-        Impairment impairment = broker.impairment();
-        boolean isRecovering = impairment != null && !hasLostPeers && health.findOutlier(broker.id()) == null;
-        history.advanceTime(elapsedMs, isRecovering, hasLostPeers);
-        if (impairment != null && history.hasRecovered(impairment)) {
+    private void updateSlowBrokers() {
+        SortedMap<Integer, HealthReport> reports = collectReports(_ -> true);
+        LinkDelays delays = new LinkDelays(reports);
+        boolean hasDemoted = slowBrokers.advanceTime(elapsedMs, listUnfencedBrokers(), delays);
+        for (BrokerInfo broker : listUnfencedBrokers()) {
+            if (!isUnreachable(broker.id()) && broker.impairment() != slowBrokers.getCause(broker)) {
+                writeSlowCause(broker);
+            }
+        }
+        handoverAgeMs += elapsedMs;
+        if (hasDemoted || handoverAgeMs >= HANDOVER_INTERVAL_MS) {
+            handoverAgeMs = 0;
+            LeaderReceivers receivers = new LeaderReceivers(reports, state.getPartitionCount());
+            listUnfencedBrokers().stream()
+                    .filter(BrokerInfo::isSlow)
+                    .forEach(broker -> partitions.handOverLeaderships(
+                            broker.id(),
+                            candidateIds -> receivers.selectReceiver(
+                                    candidateIds, id -> delays.isMuchFaster(id, broker.id()))));
+        }
+    }
+
+    /** Replaces the broker's impairment by that of {@link #slowBrokers}, which may be none. */
+    private void writeSlowCause(BrokerInfo broker) {
+        if (broker.impairment() != null) {
+            CodeProbes.recordHit("controller.impairment_cleared");
+            LOG.info("Broker {} has recovered from {}", broker.id(), broker.impairment());
+        }
+        writer.writeImpairment(broker, slowBrokers.getCause(broker));
+    }
+
+    private void updateBrokenLinks(Connectivity connectivity) {
+        Map<BrokerLink, Long> agesMs = new HashMap<>();
+        connectivity
+                .listBrokenLinks()
+                .forEach(link -> agesMs.put(link, brokenLinkAgesMs.getOrDefault(link, 0L) + elapsedMs));
+        brokenLinkAgesMs = agesMs;
+        partitions.setBrokenLinks(agesMs.entrySet().stream()
+                .filter(entry -> entry.getValue() >= UNREACHABLE_CONFIRMATION_MS)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet()));
+    }
+
+    private void updateHistory(BrokerInfo broker, Connectivity connectivity) {
+        UnreachableHistory history = getHistory(broker);
+        history.advanceTime(elapsedMs, isUnreachable(broker.id()), countLostPeers(broker, connectivity) > 0);
+        if (history.hasRecovered()) {
             restoreBroker(broker);
         }
     }
@@ -106,59 +139,41 @@ final class ImpairmentControl {
     /**
      * Demotes the broker that has lost the most peers. Of the two ends of one link, it prefers one that is slow anyway.
      */
-    private void demoteUnreachableBroker(List<BrokerInfo> brokers, Connectivity connectivity) {
-        brokers.stream()
-                .filter(broker -> !isUnreachable(broker.id()))
-                .max(Comparator.<BrokerInfo>comparingInt(broker -> countLostPeers(broker, connectivity))
-                        .thenComparing(broker -> broker.impairment() != null)
+    private void demoteUnreachableBroker(Connectivity connectivity) {
+        List<BrokerInfo> brokers = listUnfencedBrokers();
+        BrokerInfo broker = brokers.stream()
+                .filter(candidate -> !isUnreachable(candidate.id()))
+                .max(Comparator.<BrokerInfo>comparingInt(candidate -> countLostPeers(candidate, connectivity))
+                        .thenComparing(BrokerInfo::isSlow)
                         .thenComparingInt(BrokerInfo::id))
-                .filter(broker -> getHistory(broker).getLostPeersMs() >= UNREACHABLE_CONFIRMATION_MS)
-                .ifPresent(broker -> {
-                    SortedSet<Integer> lostPeers = findLostPeers(broker, connectivity);
-                    if (countLostPeers(broker, connectivity) > 0
-                            && (countImpaired(true) < Math.ceilDiv(brokers.size(), BROKERS_PER_UNREACHABLE_BROKER)
-                                    || restoreBrokerEarly(true))) {
-                        CodeProbes.recordHit("controller.unreachable_broker_demoted");
-                        demoteBroker(
-                                broker.id(),
-                                Impairment.UNREACHABLE_PEERS,
-                                lostPeers.isEmpty()
-                                        ? "its large messages do not reach the active controller"
-                                        : "it cannot exchange messages with brokers " + lostPeers);
-                    }
-                });
+                .orElse(null);
+        if (broker == null
+                || getHistory(broker).getLostPeersMs() < UNREACHABLE_CONFIRMATION_MS
+                || countLostPeers(broker, connectivity) == 0) {
+            return;
+        }
+        SortedSet<Integer> lostPeers = findLostPeers(broker, connectivity);
+        List<BrokerInfo> demoted =
+                brokers.stream().filter(other -> isUnreachable(other.id())).toList();
+        if (demoted.size() < Math.ceilDiv(brokers.size(), BROKERS_PER_UNREACHABLE_BROKER)
+                || restoreBrokerEarly(demoted)) {
+            CodeProbes.recordHit("controller.unreachable_broker_demoted");
+            LOG.warn(
+                    "Broker {} is demoted for {}: {}",
+                    broker.id(),
+                    Impairment.UNREACHABLE_PEERS,
+                    lostPeers.isEmpty()
+                            ? "its large messages do not reach the active controller"
+                            : "it cannot exchange messages with brokers " + lostPeers);
+            getHistory(broker).recordDemotion();
+            writer.writeImpairment(broker, Impairment.UNREACHABLE_PEERS);
+        }
     }
 
-    private void demoteSlowBroker(List<BrokerInfo> brokers, ClusterHealth health) {
-        brokers.stream()
-                .filter(broker -> state.getBroker(broker.id()).impairment() == null
-                        && getSession.apply(broker.id()).getLiveMs() >= WARM_UP_MS)
-                .map(broker -> health.findOutlier(broker.id()))
-                .filter(Objects::nonNull)
-                .filter(outlier ->
-                        !loadDelay.matchOutlier(outlier, health) && !transferDelay.matchOutlier(outlier, health))
-                .filter(outlier -> outlier.isConclusive() && health.isDemotionUseful(outlier))
-                .max(Comparator.comparingInt(Outlier::delayMs))
-                .filter(_ -> countImpaired(false) < Math.ceilDiv(brokers.size(), BROKERS_PER_SLOW_BROKER)
-                        || restoreBrokerEarly(false))
-                .ifPresent(outlier -> {
-                    CodeProbes.recordHit("controller.slow_broker_demoted");
-                    loadDelay.recordDemotion(outlier, health);
-                    transferDelay.recordDemotion(outlier, health);
-                    demoteBroker(outlier.brokerId(), outlier.impairment(), outlier.description());
-                });
-    }
-
-    /**
-     * Restores a broker that has been healthy for long enough, so that one with a current fault of the same kind can be
-     * demoted. Returns whether there was one.
-     */
-    private boolean restoreBrokerEarly(boolean unreachable) {
-        for (BrokerInfo broker : state.getBrokers()) {
-            if (!broker.fenced()
-                    && broker.impairment() != null
-                    && isUnreachable(broker.id()) == unreachable
-                    && getHistory(broker).mayRecoverEarly(unreachable)) {
+    /** Returns whether one of the {@code demoted} brokers has reached its peers for long enough, and was restored. */
+    private boolean restoreBrokerEarly(List<BrokerInfo> demoted) {
+        for (BrokerInfo broker : demoted) {
+            if (getHistory(broker).mayRecoverEarly()) {
                 restoreBroker(broker);
                 return true;
             }
@@ -167,17 +182,8 @@ final class ImpairmentControl {
     }
 
     private void restoreBroker(BrokerInfo broker) {
-        CodeProbes.recordHit("controller.impairment_cleared");
-        LOG.info("Broker {} has recovered from {}", broker.id(), broker.impairment());
         getHistory(broker).recordRecovery();
-        writer.writeImpairment(broker, null);
-    }
-
-    private void demoteBroker(int brokerId, Impairment impairment, String reason) {
-        LOG.warn("Broker {} is demoted for {}: {}", brokerId, impairment, reason);
-        BrokerInfo broker = state.getBroker(brokerId);
-        getHistory(broker).recordDemotion(broker.impairment());
-        writer.writeImpairment(broker, impairment);
+        writeSlowCause(broker);
     }
 
     /** The controller counts as a peer, because a leader cannot change an ISR without it. */
@@ -194,14 +200,7 @@ final class ImpairmentControl {
         return state.getBroker(brokerId).impairment() == Impairment.UNREACHABLE_PEERS;
     }
 
-    private long countImpaired(boolean unreachable) {
-        return state.getBrokers().stream()
-                .filter(broker ->
-                        !broker.fenced() && broker.impairment() != null && isUnreachable(broker.id()) == unreachable)
-                .count();
-    }
-
-    private ImpairmentHistory getHistory(BrokerInfo broker) {
-        return getSession.apply(broker.id()).getImpairmentHistory();
+    private UnreachableHistory getHistory(BrokerInfo broker) {
+        return getSession.apply(broker.id()).getUnreachableHistory();
     }
 }

@@ -2,10 +2,13 @@ package io.runflat.controller.partition;
 
 import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 
+import io.runflat.common.DirectoryHealth;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
@@ -15,9 +18,18 @@ import java.util.function.IntPredicate;
  */
 final class LeadershipPolicy {
     private final MetadataState state;
+    private Set<BrokerLink> brokenLinks = Set.of();
 
     LeadershipPolicy(MetadataState state) {
         this.state = state;
+    }
+
+    Set<BrokerLink> getBrokenLinks() {
+        return brokenLinks;
+    }
+
+    void setBrokenLinks(Set<BrokerLink> links) {
+        brokenLinks = links;
     }
 
     /** Leaves the partition without a leader, which starts an election, unless an ISR member can lead at once. */
@@ -46,17 +58,59 @@ final class LeadershipPolicy {
     int findBestIsrMember(PartitionChange change, IntPredicate isEligible) {
         int best = NO_BROKER;
         for (int brokerId : change.getLeaderPreference()) {
-            if (isEligible.test(brokerId) && isBetterLeader(change, brokerId, best)) {
+            if (isEligible.test(brokerId)
+                    && (isBetterLeader(change, brokerId, best) || isFasterLeader(change, brokerId, best))) {
                 best = brokerId;
             }
         }
         return best;
     }
 
+    /** Returns whether a working leader may hand over to {@code brokerId}, without this policy taking it back. */
+    boolean canReceiveLeadership(PartitionChange change, int brokerId) {
+        return change.getIsr().contains(brokerId)
+                && change.isComplete(brokerId)
+                && change.getCurrent().isPreferredMember(brokerId)
+                && state.getBroker(brokerId).isHealthy(change.getDirectoryId(brokerId))
+                && !isBetterLeader(change, change.getLeader(), brokerId);
+    }
+
+    /** Only breaks ties, because {@link PartitionControl#handOverLeaderships} limits what leaves a slow leader. */
+    private boolean isFasterLeader(PartitionChange change, int candidateId, int bestId) {
+        return bestId != NO_BROKER
+                && state.getBroker(bestId).isSlow()
+                && !isBetterLeader(change, bestId, candidateId)
+                && !state.getBroker(candidateId).isSlow();
+    }
+
+    /** Returns whether the ISR member can go on leading, and reaches enough healthy disks to commit. */
+    private boolean reachesEnoughDisks(PartitionChange change, int brokerId) {
+        if (!getCondition(change, brokerId).isBetterThan(ReplicaCondition.FULL)) {
+            return false;
+        }
+        PartitionInfo partition = change.getCurrent();
+        long slotCount = partition.replicas().stream()
+                .filter(replicaId -> {
+                    BrokerInfo broker = state.findBroker(replicaId);
+                    return broker != null
+                            && !broker.fenced()
+                            && broker.getDirectoryHealth(partition.getDirectoryId(replicaId)) == DirectoryHealth.HEALTHY
+                            && !brokenLinks.contains(BrokerLink.create(brokerId, replicaId));
+                })
+                .map(partition::getSlot)
+                .distinct()
+                .count();
+        return slotCount >= change.getMinInsyncReplicas();
+    }
+
     /**
-     * Compares the condition, then completeness, then the preference within the slot: a leader cannot be swapped out.
+     * Compares whether the links allow a commit, then the condition, then completeness, then the preference within the
+     * slot: a leader cannot be swapped out.
      */
     private boolean isBetterLeader(PartitionChange change, int brokerId, int otherId) {
+        if (!brokenLinks.isEmpty() && reachesEnoughDisks(change, brokerId) != reachesEnoughDisks(change, otherId)) {
+            return reachesEnoughDisks(change, brokerId);
+        }
         ReplicaCondition condition = getCondition(change, brokerId);
         ReplicaCondition otherCondition = getCondition(change, otherId);
         if (condition != otherCondition || condition == ReplicaCondition.UNAVAILABLE) {

@@ -21,6 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -216,6 +219,37 @@ public final class PartitionControl {
                 writeChange(partitionId, new PartitionChange(partition));
             }
         });
+    }
+
+    /** Moves each leadership that cannot commit without {@code links} to an ISR member that can. */
+    public void setBrokenLinks(Set<BrokerLink> links) {
+        Set<BrokerLink> previous = policy.getBrokenLinks();
+        if (!links.equals(previous)) {
+            policy.setBrokenLinks(links);
+            reconcileBrokers(Stream.concat(links.stream(), previous.stream())
+                    .filter(link -> links.contains(link) != previous.contains(link))
+                    .flatMap(link -> Stream.of(link.lowerId(), link.higherId()))
+                    .collect(Collectors.toSet()));
+        }
+    }
+
+    /**
+     * Offers each leadership of the broker to the other ISR members that could lead. {@code selectReceiver} returns one
+     * of them, or {@code NO_BROKER} to leave the partition where it is.
+     */
+    public void handOverLeaderships(int brokerId, ToIntFunction<List<Integer>> selectReceiver) {
+        state.getPartitionIndex()
+                .createSelection()
+                .addReplicasOf(Set.of(brokerId))
+                .forEach((partitionId, partition) -> {
+                    if (partition.leader() == brokerId && partition.handoverTarget() == NO_BROKER) {
+                        PartitionChange change = new PartitionChange(partition);
+                        change.setHandoverTarget(selectReceiver.applyAsInt(change.getLeaderPreference().stream()
+                                .filter(id -> id != brokerId && policy.canReceiveLeadership(change, id))
+                                .toList()));
+                        writeChange(partitionId, change);
+                    }
+                });
     }
 
     /**

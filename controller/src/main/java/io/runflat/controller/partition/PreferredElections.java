@@ -150,9 +150,7 @@ public final class PreferredElections {
     }
 
     private boolean isHealthyIsrMember(PartitionInfo partition, int brokerId) {
-        return partition.getCompleteIsr().contains(brokerId)
-                && partition.isPreferredMember(brokerId)
-                && state.getBroker(brokerId).isAdmissible(partition.getDirectoryId(brokerId));
+        return partitions.getPolicy().canReceiveLeadership(new PartitionChange(partition), brokerId);
     }
 
     private void startHandover(PartitionId partitionId, PartitionInfo partition, int brokerId) {

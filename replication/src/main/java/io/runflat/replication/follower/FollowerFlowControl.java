@@ -141,7 +141,8 @@ final class FollowerFlowControl {
                 && (broker.impairment() == Impairment.SLOW_NETWORK
                         || broker.impairment() == Impairment.UNREACHABLE_PEERS)
                 && info.replicas().stream().allMatch(id -> info.findSlotIsrMember(id) != PartitionInfo.NO_BROKER)
-                && !info.canAdmit(broker, replica.getDirectory().getId(), shard::findBroker);
+                && !info.isr().contains(broker.id())
+                && !info.lacksEquivalentMembers(broker, replica.getDirectory().getId(), info.isr(), shard::findBroker);
     }
 
     private boolean hasCapacity(int batchBytes) {

@@ -15,8 +15,6 @@ final class FragmentSender {
     /** The other streams wait behind so many bytes of fragments. */
     static final int WINDOW_BYTES = 1024 * 1024;
 
-    private static final long LONG_TRANSFER_MS = 500;
-
     private final ShardContext shard;
     private final int fragmentBytes;
 
@@ -24,9 +22,7 @@ final class FragmentSender {
     private ByteBuf batch = Unpooled.EMPTY_BUFFER;
 
     private long batchStreamId;
-    private long startTimeMs;
     private int unacknowledgedBytes;
-    private boolean delaySampled;
     private long lastFragmentNanos;
 
     /** True from a fragment until the follower echoes the send time of a later message. */
@@ -43,8 +39,6 @@ final class FragmentSender {
             CodeProbes.recordHit("replication.batch_fragmented");
             batch = source.retainedSlice(index, length);
             batchStreamId = streamId;
-            startTimeMs = shard.getTimeMs();
-            delaySampled = false;
         }
     }
 
@@ -82,22 +76,6 @@ final class FragmentSender {
         long endOffset = RecordBatches.getEndOffset(batch, 0);
         releaseBatch();
         return endOffset;
-    }
-
-    /**
-     * Returns whether a response's delay counts toward the broker's health. A batch gives one sample, as it does
-     * without fragments: its transfer saturates any link, so more would look like a sustained delay.
-     */
-    boolean takeDelaySample() {
-        boolean isFirst = !delaySampled;
-        delaySampled = true;
-        return isFirst || !isTransferring();
-    }
-
-    void onTick() {
-        if (batch.isReadable() && shard.getTimeMs() - startTimeMs > LONG_TRANSFER_MS) {
-            shard.recordLongTransfer();
-        }
     }
 
     boolean isWindowFull() {

@@ -132,7 +132,7 @@ public final class Leader implements OutboundStream.Listener {
                 && follower.lag.isNearLogEnd()
                 && follower.connectionKind == ConnectionKind.LIVE
                 && replica.getInfo().isComplete(brokerId)
-                && broker.isAdmissible(replica.getInfo().getDirectoryId(brokerId))
+                && broker.isHealthy(replica.getInfo().getDirectoryId(brokerId))
                 && !broker.hasDamagedReplica(replica.getId());
         follower.servesReads |= canServe;
         return canServe;

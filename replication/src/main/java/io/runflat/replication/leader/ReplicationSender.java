@@ -295,7 +295,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
 
     /** The follower answers every message, so the keep-alive detects a half-open connection at both ends. */
     private boolean onTick() {
-        fragments.onTick();
+
         if (!closed && withheldCreditBytes > 0) {
             releaseCredit();
             scheduleSend();
@@ -333,9 +333,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
             fragments.recordEcho(echoedTimeNanos);
             if (kind == ConnectionKind.LIVE) {
                 shard.getLoop().recordStage(RecordStage.ROUND_TRIP, echoedTimeNanos);
-            }
-            if (kind == ConnectionKind.LIVE && lastSubscription != null && fragments.takeDelaySample()) {
-                shard.recordFollowerDelay(lastSubscription.brokerId(), getNanos() - echoedTimeNanos);
+                shard.recordFollowerDelay(getNanos() - echoedTimeNanos);
             }
             // Clamped, so that one pause of the follower does not raise its timeout by much.
             long sampleNanos =

@@ -96,7 +96,8 @@ final class RangePeers {
     /** Returns whether the metadata says that the peer may not answer, although it is not fenced. */
     private boolean isImpaired(int peerId) {
         ReplicaCondition condition = getCondition(peerId);
-        return condition.needsSubstitute() && !condition.staysUntilSwap();
+        BrokerInfo peer = replica.getShard().findBroker(peerId);
+        return (condition.needsSubstitute() && !condition.staysUntilSwap()) || (peer != null && peer.isSlow());
     }
 
     private ReplicaCondition getCondition(int peerId) {

@@ -15,7 +15,6 @@ import io.runflat.replication.Shards;
 import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.replication.compaction.ShardCompactor;
 import io.runflat.replication.state.CatchUpThrottle;
-import io.runflat.replication.state.FollowerDelayListener;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.status.BackfillProgress;
 import io.runflat.replication.status.BackfillTracker;
@@ -83,11 +82,6 @@ public final class ReplicaManager implements Shards, MetadataListener {
         return backfillTracker.getProgress();
     }
 
-    /** See {@link io.runflat.control.protocol.HealthReport#longTransfer}. Thread-safe. */
-    public boolean hasLongTransfer() {
-        return shards.stream().anyMatch(ReplicaShard::hasLongTransfer);
-    }
-
     /** See {@link CommitStallMonitor}. Thread-safe. */
     public List<PartitionId> getStalledPartitions() {
         return stallMonitors.stream()
@@ -120,10 +114,6 @@ public final class ReplicaManager implements Shards, MetadataListener {
     @Override
     public void renewLease(long expiryNanos, long durationNanos) {
         shards.forEach(shard -> shard.renewLease(expiryNanos, durationNanos));
-    }
-
-    public void setDelayListener(FollowerDelayListener listener) {
-        contexts.forEach(context -> context.setDelayListener(listener));
     }
 
     public void setIsolated(boolean isolated) {

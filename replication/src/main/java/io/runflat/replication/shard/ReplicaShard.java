@@ -139,11 +139,6 @@ final class ReplicaShard implements Shard {
         forwarder.setClientInput(input);
     }
 
-    /** Thread-safe. */
-    boolean hasLongTransfer() {
-        return context.hasLongTransfer();
-    }
-
     void startSampling(BackfillTracker tracker) {
         getLoop()
                 .schedulePeriodic(

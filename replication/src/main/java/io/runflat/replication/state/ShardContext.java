@@ -21,8 +21,6 @@ public final class ShardContext {
 
     private static final int DELAY_SMOOTHING_SAMPLES = 8;
 
-    /** Outlasts the delays that the transfer has left in the health reports. */
-    private static final long LONG_TRANSFER_RETENTION_MS = 3_000;
     /** Bounds the effect of one pause of a follower. */
     private static final long MAX_DELAY_SAMPLE_NANOS = 50_000_000;
 
@@ -49,11 +47,9 @@ public final class ShardContext {
     /** The longest duration of a lease. One thread writes it. */
     private volatile long leaseDurationNanos;
 
-    private volatile long longTransferExpiryMs = Long.MIN_VALUE;
     private volatile boolean hasWaitingBarriers;
     private volatile boolean readsStopped;
     private volatile boolean isolated;
-    private volatile FollowerDelayListener delayListener = (_, _) -> {};
 
     public ShardContext(
             int brokerId,
@@ -171,25 +167,10 @@ public final class ShardContext {
         readsStopped = true;
     }
 
-    /** Thread-safe. */
-    public void setDelayListener(FollowerDelayListener listener) {
-        delayListener = listener;
-    }
-
     /** Records how long a follower took to answer a message of live data. */
-    public void recordFollowerDelay(int followerId, long delayNanos) {
+    public void recordFollowerDelay(long delayNanos) {
         followerDelayNanos +=
                 (Math.clamp(delayNanos, 0, MAX_DELAY_SAMPLE_NANOS) - followerDelayNanos) / DELAY_SMOOTHING_SAMPLES;
-        delayListener.onFollowerDelay(followerId, delayNanos);
-    }
-
-    public void recordLongTransfer() {
-        longTransferExpiryMs = loop.getClock().getMonotonicMs() + LONG_TRANSFER_RETENTION_MS;
-    }
-
-    /** Thread-safe. */
-    public boolean hasLongTransfer() {
-        return loop.getClock().getMonotonicMs() < longTransferExpiryMs;
     }
 
     /** The recent average over all followers. */

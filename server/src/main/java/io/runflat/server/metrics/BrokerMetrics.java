@@ -79,16 +79,13 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
                 .getWallClocks()
                 .getSkewsMs()
                 .forEach((name, skewMs) -> scrape.addValue(Metric.CLOCK_SKEW_SECONDS, skewMs / 1e3, name));
-        HealthReport report = node.getLifecycle().getPeerMonitor().createReport();
-        scrape.addValue(
-                Metric.SCHEDULING_DELAY_SECONDS, report.schedulingDelay().sustainedMs() / 1e3, "sustained");
-        scrape.addValue(
-                Metric.SCHEDULING_DELAY_SECONDS, report.schedulingDelay().recurringMs() / 1e3, "recurring");
-        for (HealthReport.Peer peer : report.peers()) {
-            scrape.addValue(
-                    Metric.PEER_DELAY_SECONDS, peer.roundTrip().sustainedMs() / 1e3, peer.brokerId(), "sustained");
-            scrape.addValue(
-                    Metric.PEER_DELAY_SECONDS, peer.roundTrip().recurringMs() / 1e3, peer.brokerId(), "recurring");
+        for (HealthReport.Peer peer : node.getLifecycle().getPeerMonitor().listPeerReports()) {
+            if (peer.lateTime() != null) {
+                scrape.addValue(
+                        Metric.PEER_LATE_RATIO,
+                        (double) peer.lateTime().totalMs() / HealthReport.WINDOW_MS,
+                        peer.brokerId());
+            }
             scrape.addFlag(Metric.PEER_UNREACHABLE, peer.unreachable(), peer.brokerId());
         }
     }

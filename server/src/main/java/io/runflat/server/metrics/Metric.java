@@ -108,17 +108,11 @@ enum Metric {
             GAUGE,
             "How far a node's clock is ahead of the median of the clocks that the broker knows.",
             "node"),
-    SCHEDULING_DELAY_SECONDS(
+    PEER_LATE_RATIO(
             BROKER,
             GAUGE,
-            "How long the event loops were paused or waited for a CPU: the `sustained` mean or the `recurring` peak.",
-            "statistic"),
-    PEER_DELAY_SECONDS(
-            BROKER,
-            GAUGE,
-            "The round trip to a peer: the `sustained` mean or the `recurring` peak.",
-            "peer",
-            "statistic"),
+            "The share of the last 10 s in which the [probes](broker-health.md) to a peer were late.",
+            "peer"),
     PEER_UNREACHABLE(BROKER, GAUGE, "1 if an unfenced peer does not answer probes.", "peer"),
     REPLICAS(
             BROKER,

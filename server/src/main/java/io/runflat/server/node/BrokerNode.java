@@ -66,9 +66,6 @@ public final class BrokerNode {
                 random);
         lifecycle.getPeerMonitor().setIsolationListener(replicaManager::setIsolated);
         lifecycle.getPeerMonitor().setStalledPartitionSupplier(replicaManager::getStalledPartitions);
-        lifecycle.getPeerMonitor().setLongTransferSupplier(replicaManager::hasLongTransfer);
-        replicaManager.setDelayListener(lifecycle.getPeerMonitor()::addReplicationDelay);
-        environment.shardLoops().forEach(lifecycle.getPeerMonitor()::monitorLoop);
         for (DataDirectory directory : directories) {
             for (int index = 0; index < environment.shardLoops().size(); index++) {
                 directory.getLogStore(index).setClusterClock(lifecycle.getClusterClock());

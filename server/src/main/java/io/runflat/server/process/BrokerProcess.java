@@ -6,6 +6,7 @@ import io.runflat.common.Clock;
 import io.runflat.common.Endpoint;
 import io.runflat.kafka.KafkaEnvironment;
 import io.runflat.kafka.KafkaServer;
+import io.runflat.kafka.connection.RequestMetrics;
 import io.runflat.kafka.group.GroupApis;
 import io.runflat.kafka.record.BatchFilter;
 import io.runflat.kafka.security.ConnectionCounter;
@@ -79,6 +80,10 @@ final class BrokerProcess extends NodeProcess {
                 List.of(new GroupApis(node.getGroupCoordinators(), node.getShards())),
                 new KafkaEnvironment(Runtime.getRuntime().maxMemory(), ThreadEventLoop::start, new SecureRandom()));
         node.getLifecycle().getPeerMonitor().setUnresponsivePeerListener(kafkaServer::triggerMetadataRefresh);
+        RequestMetrics requests = kafkaServer.getMetrics();
+        node.getLifecycle()
+                .getPeerMonitor()
+                .setClientBytesSupplier(() -> requests.getProducedBytes() + requests.getFetchedBytes());
         Components started = new Components(node, kafkaServer);
         monitor.ifPresent(metrics -> {
             metrics.addAllocator("log", logAllocator);

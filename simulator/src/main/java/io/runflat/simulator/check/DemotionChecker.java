@@ -44,12 +44,12 @@ public final class DemotionChecker {
         BrokerInfo outlier = Objects.requireNonNull(image.brokers().get(outlierId));
         List<PartitionInfo> delayedPartitions = image.topics().values().stream()
                 .flatMap(topic -> topic.partitions().stream())
-                .filter(partition ->
-                        partition.isr().contains(outlierId) && partition.isr().size() > partition.minInsyncReplicas())
+                .filter(partition -> partition.leader() == outlierId
+                        && partition.getCompleteIsr().size() > 1)
                 .toList();
         checkPromise(
-                outlier.impairment() != null && delayedPartitions.isEmpty(),
-                "Demotion: broker %d has been slow for %d ms, has impairment %s, and is a surplus ISR member of %s",
+                outlier.isSlow() && delayedPartitions.isEmpty(),
+                "Demotion: broker %d has been slow for %d ms, has impairment %s, and leads %s",
                 outlierId,
                 DEMOTION_TIMEOUT_MS,
                 String.valueOf(outlier.impairment()),

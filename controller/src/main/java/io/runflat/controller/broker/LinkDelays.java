@@ -1,0 +1,133 @@
+package io.runflat.controller.broker;
+
+import io.runflat.control.protocol.HealthReport;
+import io.runflat.control.protocol.HealthReport.LateTime;
+import io.runflat.controller.partition.BrokerLink;
+import io.runflat.metadata.Impairment;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the late probes of all links. The test is relative to the other links, so a delay that all brokers have
+ * makes none of them an outlier. A link has the worse of its two ends' measurements.
+ */
+final class LinkDelays {
+    /** 3% of the window: three lost packets, or three pauses of 150 ms. */
+    private static final int MIN_LATE_MS = 300;
+
+    private static final int OUTLIER_FACTOR = 4;
+
+    /** Below this, client traffic and its replication saturate no link of 1 Gbit/s. */
+    private static final long MIN_BULK_BYTES_PER_SECOND = 10_000_000;
+
+    private static final int BULK_FACTOR = 2;
+
+    record Outlier(int brokerId, Impairment cause, int lateMs, int usualLateMs) {}
+
+    private final SortedMap<Integer, HealthReport> reports;
+    private final Map<Integer, List<LateTime>> lateTimesByBroker = new HashMap<>();
+    private final int[] sortedTotalsMs;
+
+    LinkDelays(SortedMap<Integer, HealthReport> reports) {
+        this.reports = reports;
+        Map<BrokerLink, LateTime> lateTimes = new HashMap<>();
+        reports.forEach((brokerId, report) -> report.peers().forEach(peer -> {
+            if (peer.lateTime() != null && !peer.unreachable() && reports.containsKey(peer.brokerId())) {
+                lateTimes.merge(
+                        BrokerLink.create(brokerId, peer.brokerId()), peer.lateTime(), LateTime::computeMaximum);
+            }
+        }));
+        lateTimes.forEach((link, lateTime) -> Stream.of(link.lowerId(), link.higherId())
+                .forEach(brokerId -> lateTimesByBroker
+                        .computeIfAbsent(brokerId, _ -> new ArrayList<>())
+                        .add(lateTime)));
+        this.sortedTotalsMs = sortValues(lateTimes.values(), LateTime::totalMs);
+    }
+
+    /**
+     * Returns null unless most of the broker's links are late, and much more so than those among the others. One link
+     * does not show which end is at fault, so that needs three brokers.
+     */
+    @Nullable
+    Outlier findOutlier(int brokerId) {
+        int linkCount = getLateTimes(brokerId).size();
+        int lateMs = computeLateMs(brokerId);
+        if (linkCount < 2 || linkCount == sortedTotalsMs.length || lateMs < MIN_LATE_MS) {
+            return null;
+        }
+        int usualLateMs = computeUsualLateMs(brokerId);
+        if (lateMs < OUTLIER_FACTOR * usualLateMs) {
+            return null;
+        }
+        Impairment cause = isPaused(brokerId) ? Impairment.SLOW_PROCESS : Impairment.SLOW_NETWORK;
+        return cause == Impairment.SLOW_NETWORK && hasBulkLoad(brokerId)
+                ? null
+                : new Outlier(brokerId, cause, lateMs, usualLateMs);
+    }
+
+    /** Returns whether {@code brokerId} reports, and clients would clearly gain by a move to it from {@code slowId}. */
+    boolean isMuchFaster(int brokerId, int slowId) {
+        return reports.containsKey(brokerId) && OUTLIER_FACTOR * computeLateMs(brokerId) < computeLateMs(slowId);
+    }
+
+    /** Returns the lower median, so more than half of the broker's links are at least as late. */
+    private int computeLateMs(int brokerId) {
+        int[] valuesMs = sortValues(getLateTimes(brokerId), LateTime::repeatedMs);
+        return valuesMs.length == 0 ? 0 : valuesMs[(valuesMs.length - 1) / 2];
+    }
+
+    /** Returns the upper median of the other links. Their single pauses count, since a shared loss recurs at random. */
+    private int computeUsualLateMs(int brokerId) {
+        int[] ownTotalsMs = sortValues(getLateTimes(brokerId), LateTime::totalMs);
+        int index = (sortedTotalsMs.length - ownTotalsMs.length) / 2;
+        for (int ownTotalMs : ownTotalsMs) {
+            index += ownTotalMs <= sortedTotalsMs[index] ? 1 : 0;
+        }
+        return sortedTotalsMs[index];
+    }
+
+    /** A paused process sends no probes, so only its peers see the delay. A slow network delays both directions. */
+    private boolean isPaused(int brokerId) {
+        int ownLateMs = getReport(brokerId).peers().stream()
+                .map(HealthReport.Peer::lateTime)
+                .filter(Objects::nonNull)
+                .mapToInt(LateTime::totalMs)
+                .sum();
+        return 2 * ownLateMs
+                < getLateTimes(brokerId).stream().mapToInt(LateTime::totalMs).sum();
+    }
+
+    /** The delay of a link that carries far more than the others' would move with the leaderships. */
+    private boolean hasBulkLoad(int brokerId) {
+        long[] rates = reports.values().stream()
+                .mapToLong(LinkDelays::getClientRate)
+                .sorted()
+                .toArray();
+        return getClientRate(getReport(brokerId))
+                >= Math.max(MIN_BULK_BYTES_PER_SECOND, BULK_FACTOR * rates[(rates.length - 1) / 2]);
+    }
+
+    private static long getClientRate(HealthReport report) {
+        return Objects.requireNonNullElse(report.peakClientBytesPerSecond(), 0L);
+    }
+
+    private HealthReport getReport(int brokerId) {
+        return Objects.requireNonNull(reports.get(brokerId));
+    }
+
+    private List<LateTime> getLateTimes(int brokerId) {
+        return lateTimesByBroker.getOrDefault(brokerId, List.of());
+    }
+
+    private static int[] sortValues(Collection<LateTime> lateTimes, ToIntFunction<LateTime> getValue) {
+        return lateTimes.stream().mapToInt(getValue).sorted().toArray();
+    }
+}
