@@ -1,5 +1,7 @@
 package io.runflat.simulator.check;
 
+import java.util.HashMap;
+import java.util.Map;
 import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.common.PartitionId;
@@ -19,6 +21,9 @@ final class VoteChecker {
 
     private final Set<Vote> votes = new HashSet<>();
 
+    /** A replica can reply before it notifies its listeners, so each check runs the latest ones too. */
+    private final Map<PartitionId, Map<Integer, Runnable>> listeners = new HashMap<>();
+
     /** A restart opens a new {@code partition}. */
     void observeReplica(SimulatedBroker broker, Partition partition) {
         Runnable listener = new Runnable() {
@@ -35,6 +40,7 @@ final class VoteChecker {
         };
         listener.run();
         partition.addListener(listener);
+        listeners.computeIfAbsent(partition.getId(), _ -> new HashMap<>()).put(broker.getNodeId(), listener);
     }
 
     /** Every other kind of election ends with a single ISR member, which cannot lag. */
@@ -45,6 +51,7 @@ final class VoteChecker {
                 || !after.commitRule().allowsLaggingMembers()) {
             return;
         }
+        listeners.getOrDefault(partitionId, Map.of()).values().forEach(Runnable::run);
         List<Integer> absentSlots = before.getVoters().stream()
                 .filter(brokerId -> !votes.contains(new Vote(partitionId, before.leaderEpoch(), brokerId)))
                 .map(before::getSlot)
