@@ -3,13 +3,17 @@ package io.runflat.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.Endpoint;
+import io.runflat.common.PartitionId;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.control.log.CommittedMetadata;
+import io.runflat.control.protocol.AlterPartitionsRequest;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.control.protocol.Outcome;
 import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.CommitRule;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
@@ -78,6 +82,18 @@ class ClusterVersionTest {
 
         cluster.restartBroker(3);
         cluster.waitUntil(() -> cluster.getImage().clusterVersion() == ClusterVersion.LATEST, 7_000);
+    }
+
+    @Test
+    void existingPartitionCommitsOnAQuorumFromTheUpgrade() {
+        PartitionId partitionId = cluster.createPartition("topic", Map.of(), 1, 2, 3);
+        AlterPartitionsRequest oldProposal = cluster.createProposal(partitionId, Action.CHANGE_ISR, 1, 2);
+        assertVersionStays();
+        assertThat(cluster.getPartition(partitionId).commitRule()).isEqualTo(CommitRule.ALL_MEMBERS);
+
+        cluster.oldEndpoints.clear();
+        cluster.waitUntil(() -> cluster.getPartition(partitionId).commitsOnQuorum(), 2_000);
+        assertThat(cluster.send(oldProposal).errors()).containsExactly(ControllerError.STALE_PARTITION_EPOCH);
     }
 
     @Test

@@ -1,15 +1,15 @@
 package io.runflat.simulator.check;
 
-import java.util.HashMap;
-import java.util.Map;
 import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.Partition;
 import io.runflat.simulator.cluster.SimulatedBroker;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**

@@ -104,8 +104,8 @@ public final class SimulatedCluster {
     }
 
     /**
-     * Discards committed metadata, but neither the formation nor a creation or deletion of a topic. No node may run. The next image is that of
-     * the acceptance.
+     * Discards committed metadata, but neither the formation nor a creation or deletion of a topic. No node may run.
+     * The next image is that of the acceptance.
      */
     public void loseMetadata() {
         acceptedLossVersion = committedMetadata.getVersion();
@@ -174,7 +174,8 @@ public final class SimulatedCluster {
         committedMetadata.applyEntry(position, entry);
         ClusterImage previous = committedImage;
         committedImage = committedMetadata.createImage();
-        if (previous.version() == 0 || !committedImage.topics().keySet().equals(previous.topics().keySet())) {
+        if (previous.version() == 0
+                || !committedImage.topics().keySet().equals(previous.topics().keySet())) {
             topicChangeIndex = position.index();
         }
         imageListeners.forEach(listener -> listener.accept(committedImage));
