@@ -30,6 +30,11 @@ public interface EventLoop extends Executor {
 
     Clock getClock();
 
+    /** A loop with several listeners returns one instance for all of them. */
+    default LoopDelaySampler getDelaySampler() {
+        return new LoopDelaySampler(this);
+    }
+
     /** Adds the time since {@code startNanos} to the metrics of {@code stage}, if this loop has any. */
     default void recordStage(RecordStage stage, long startNanos) {}
 

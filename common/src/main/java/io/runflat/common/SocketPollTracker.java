@@ -26,8 +26,8 @@ public final class SocketPollTracker implements AutoCloseable {
     public SocketPollTracker(EventLoop loop) {
         this.loop = loop;
         this.polledTimeNanos = loop.getClock().getMonotonicNanos();
-        this.task =
-                loop.schedulePeriodic(INTERVAL_MS, () -> awaitPolls(1 + socketCount / SOCKETS_PER_POLL, getNowNanos()));
+        this.task = loop.getDelaySampler()
+                .addListener(INTERVAL_MS, _ -> awaitPolls(1 + socketCount / SOCKETS_PER_POLL, getNowNanos()));
     }
 
     /** Call with 1 for each accepted socket of the loop, and with -1 at its close. */

@@ -2,6 +2,7 @@ package io.runflat.testkit;
 
 import io.runflat.common.Clock;
 import io.runflat.common.EventLoop;
+import io.runflat.common.LoopDelaySampler;
 import io.runflat.common.ScheduledTask;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -23,6 +24,7 @@ public final class SimulatedEventLoop implements EventLoop {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final Queue<Runnable> cycleEndTasks = new ArrayDeque<>();
     private final Runnable runAction = this::runNextTask;
+    private final LoopDelaySampler delaySampler = new LoopDelaySampler(this);
     private long minLatencyNanos = 1_000;
     private long maxLatencyNanos = 20_000;
     private long cycleStartNanos = NO_CYCLE;
@@ -70,6 +72,11 @@ public final class SimulatedEventLoop implements EventLoop {
             }
         });
         return timer;
+    }
+
+    @Override
+    public LoopDelaySampler getDelaySampler() {
+        return delaySampler;
     }
 
     @Override

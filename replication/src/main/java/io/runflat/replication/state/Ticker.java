@@ -5,8 +5,6 @@ import io.runflat.replication.ClientActivity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A shard's one timer for timeouts. It visits only the tasks that have work, so idle partitions cost nothing. A large
@@ -20,8 +18,6 @@ public final class Ticker {
 
     private static final int MIN_TASKS_PER_TICK = 128;
     private static final int MAX_TICKS_PER_ROUND = 4;
-
-    private static final Logger LOG = LoggerFactory.getLogger(Ticker.class);
 
     private final EventLoop loop;
     private List<Task> activeTasks = new ArrayList<>();
@@ -51,7 +47,7 @@ public final class Ticker {
     Ticker(EventLoop loop) {
         this.loop = loop;
         this.lastTickMs = loop.getClock().getMonotonicMs();
-        loop.schedulePeriodic(INTERVAL_MS, this::runTick);
+        loop.getDelaySampler().addListener(INTERVAL_MS, _ -> runTick());
     }
 
     public Task createTask(BooleanSupplier action) {
@@ -80,9 +76,6 @@ public final class Ticker {
     private void runTick() {
         long nowMs = loop.getClock().getMonotonicMs();
         recordPause(nowMs);
-        if (nowMs - lastTickMs > 2 * INTERVAL_MS) {
-            LOG.debug("The event loop was {} ms late", nowMs - lastTickMs - INTERVAL_MS);
-        }
         timeMs += Math.min(nowMs - lastTickMs, 2 * INTERVAL_MS);
         lastTickMs = nowMs;
 

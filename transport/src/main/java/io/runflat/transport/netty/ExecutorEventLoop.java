@@ -5,6 +5,7 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import io.runflat.common.Clock;
 import io.runflat.common.EventLoop;
+import io.runflat.common.LoopDelaySampler;
 import io.runflat.common.ScheduledTask;
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.util.concurrent.RejectedExecutionException;
@@ -18,6 +19,7 @@ public abstract sealed class ExecutorEventLoop implements EventLoop, AutoCloseab
 
     private final EventExecutor executor;
     private final UncaughtExceptionHandler errorHandler;
+    private final LoopDelaySampler delaySampler = new LoopDelaySampler(this);
 
     ExecutorEventLoop(EventExecutor executor, UncaughtExceptionHandler errorHandler) {
         this.executor = executor;
@@ -49,6 +51,11 @@ public abstract sealed class ExecutorEventLoop implements EventLoop, AutoCloseab
         } catch (RejectedExecutionException _) {
             return () -> {};
         }
+    }
+
+    @Override
+    public final LoopDelaySampler getDelaySampler() {
+        return delaySampler;
     }
 
     @Override
