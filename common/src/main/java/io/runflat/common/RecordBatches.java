@@ -2,7 +2,6 @@ package io.runflat.common;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.util.zip.CRC32C;
 
 /** Accessors for the header of a version 2 record batch that starts at {@code index} of a buffer. */
 public final class RecordBatches {
@@ -202,8 +201,6 @@ public final class RecordBatches {
     }
 
     private static int computeChecksum(ByteBuf buffer, int index) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(buffer.nioBuffer(index + ATTRIBUTES, getSize(buffer, index) - ATTRIBUTES));
-        return (int) checksum.getValue();
+        return RangeChecksum.computeChecksum(buffer, index + ATTRIBUTES, getSize(buffer, index) - ATTRIBUTES);
     }
 }

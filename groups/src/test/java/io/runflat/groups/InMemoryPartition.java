@@ -270,8 +270,9 @@ public abstract class InMemoryPartition implements Partition {
 
     /** The test's own thread, which is in no loop, stands for the loop of the connection. */
     protected void checkThread() {
-        if (SimulatedEventLoop.getCurrent() != null) {
-            assertThat(SimulatedEventLoop.getCurrent()).isSameAs(loop);
+        EventLoop current = SimulatedEventLoop.getCurrent();
+        if (current != null && !current.equals(loop)) {
+            throw new AssertionError("Partition of " + loop + " is accessed on " + current);
         }
     }
 

@@ -46,6 +46,10 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     /** Whether each batch counts as one that a former leader has forwarded. */
     boolean forwardsBatches;
 
+    /** Whether a batch succeeds at once, without an allocation. */
+    boolean discardsBatches;
+
+    int discardedCount;
     ClientActivity lastClient;
     String followerReadRack;
 
@@ -122,6 +126,11 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     }
 
     @Override
+    public PartitionError checkLeader(int leaderEpoch) {
+        return discardsBatches ? PartitionError.NONE : super.checkLeader(leaderEpoch);
+    }
+
+    @Override
     public TopicInfo getTopic() {
         return shard.getImage().topics().get(getId().topicId());
     }
@@ -139,6 +148,11 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     @Override
     public void append(AppendRequest request, AppendCallback callback) {
         checkThread();
+        if (discardsBatches) {
+            discardedCount++;
+            callback.onAppendComplete(PartitionError.NONE, 0, AppendCallback.NO_TIMESTAMP);
+            return;
+        }
         appendTimes.recordAppend(this, loop.getClock().getMonotonicNanos());
         ByteBuf source = request.getSource();
         int index = request.getIndex();

@@ -318,7 +318,9 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
 
         @Override
         public Partition findPartition(PartitionId partitionId) {
-            assertThat(partitionId.getShardIndex(shards.size())).isEqualTo(index);
+            if (partitionId.getShardIndex(shards.size()) != index) {
+                throw new AssertionError(partitionId + " does not belong to shard " + index);
+            }
             FakePartition partition = partitions.get(partitionId);
             return partition == null || partition.closed ? null : partition;
         }

@@ -43,14 +43,35 @@ public final class ResponseEncoder extends ByteBufferAccessor {
     /** Returns the frame for a body that is already encoded. */
     public static ByteBuf copyFrame(
             ByteBufAllocator allocator, int correlationId, ApiKeys key, short version, byte[] body) {
+        return finishFrame(
+                startFrame(allocator, correlationId, key, version, body.length).writeBytes(body));
+    }
+
+    public static ByteBuf writeFrame(
+            ByteBufAllocator allocator, int correlationId, ApiKeys key, short version, BodyWriter body) {
+        ByteBuf frame = startFrame(allocator, correlationId, key, version, body.computeMaxBytes());
+        try {
+            body.writeBody(frame);
+            return finishFrame(frame);
+        } catch (RuntimeException e) {
+            frame.release();
+            throw e;
+        }
+    }
+
+    private static ByteBuf startFrame(
+            ByteBufAllocator allocator, int correlationId, ApiKeys key, short version, int maxBodyBytes) {
         int taggedFieldBytes = getTaggedFieldBytes(key, version);
-        int capacity = 2 * Integer.BYTES + taggedFieldBytes + body.length;
+        int capacity = 2 * Integer.BYTES + taggedFieldBytes + maxBodyBytes;
         return allocator
                 .directBuffer(capacity, capacity)
-                .writeInt(capacity - Integer.BYTES)
+                .writeInt(0)
                 .writeInt(correlationId)
-                .writeZero(taggedFieldBytes)
-                .writeBytes(body);
+                .writeZero(taggedFieldBytes);
+    }
+
+    private static ByteBuf finishFrame(ByteBuf frame) {
+        return frame.setInt(0, frame.readableBytes() - Integer.BYTES);
     }
 
     /** Returns the frame, with its size prefix, as buffers that the caller owns. */

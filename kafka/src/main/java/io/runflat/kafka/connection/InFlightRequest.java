@@ -8,6 +8,7 @@ import io.runflat.control.protocol.ArrivalInterval;
 import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.codec.BodyWriter;
 import io.runflat.kafka.codec.BufferedRecords;
 import io.runflat.kafka.codec.RequestDecoder;
 import io.runflat.kafka.protocol.ClientSoftware;
@@ -79,6 +80,10 @@ public final class InFlightRequest implements RequestContext {
     /** The index in the frame of the non-null records field with this {@code ordinal}. */
     public int getRecordsIndex(int ordinal) {
         return frame.readerIndex() + recordRanges.getInt(2 * ordinal);
+    }
+
+    public int getRecordsCount() {
+        return recordRanges.size() / 2;
     }
 
     public int getRecordsLength(int ordinal) {
@@ -245,6 +250,11 @@ public final class InFlightRequest implements RequestContext {
     /** {@code smallRangeBytes} is the sum of {@link BufferedRecords#getSmallRangeBytes} over the response. */
     public void sendResponse(ApiMessage response, int smallRangeBytes) {
         responder.encodeResponse(response, smallRangeBytes, null);
+    }
+
+    /** Completes a request that carries records, so its response waits for no memory. */
+    public void writeResponse(BodyWriter body) {
+        responder.writeBody(body);
     }
 
     /** Completes the request and then closes the connection. */

@@ -2,6 +2,7 @@ package io.runflat.kafka.connection;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
+import io.runflat.kafka.codec.BodyWriter;
 import io.runflat.kafka.codec.ResponseEncoder;
 import io.runflat.kafka.codec.ResponseEncoder.MeasuredBody;
 import io.runflat.kafka.connection.QueuedResponse.Outcome;
@@ -110,6 +111,26 @@ final class Responder {
         }
         completeRequest(
                 new Outcome(segments, Integer.BYTES + segments.getFirst().getInt(0), closeReason));
+    }
+
+    void writeBody(BodyWriter body) {
+        if (isRevoked) {
+            closeConnection(REVOCATION_REASON);
+            return;
+        }
+        ByteBuf frame;
+        try {
+            frame = ResponseEncoder.writeFrame(
+                    connection.getChannel().alloc(),
+                    header.correlationId(),
+                    queuedResponse.getApiKey(),
+                    header.requestApiVersion(),
+                    body);
+        } catch (RuntimeException e) {
+            closeConnection("cannot encode the response to " + this + ": " + e);
+            return;
+        }
+        sendFrame(frame);
     }
 
     void sendEncodedBody(byte[] body) {

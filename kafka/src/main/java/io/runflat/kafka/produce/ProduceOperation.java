@@ -8,7 +8,6 @@ import io.runflat.kafka.connection.RequestMetrics;
 import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.kafka.memory.HeldBatchMemory;
 import io.runflat.kafka.memory.RequestHeap;
-import io.runflat.kafka.protocol.BrokerAddress;
 import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.protocol.LeaderHint;
 import io.runflat.kafka.protocol.Partitions;
@@ -20,25 +19,19 @@ import io.runflat.replication.Shards;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
-import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One Produce request. Its parts are the dispatch and one {@link ShardAppend} per shard. Each part fills only its own
- * partition responses, and the part that completes last sends the response.
+ * results, and the part that completes last sends the response.
  */
 final class ProduceOperation {
     private static final int MIN_TIMEOUT_MS = 100;
     private static final int MAX_TIMEOUT_MS = 60_000;
     private static final int MIN_STORAGE_ERROR_VERSION = 4;
-    private static final int MIN_RECORD_ERROR_VERSION = 8;
-    private static final int MIN_HINT_VERSION = 10;
 
     /**
      * The request's heap estimate covers so many record errors per batch. Clients apply the batch's error code to a
@@ -57,20 +50,23 @@ final class ProduceOperation {
     private final int timeoutMs;
     private final long arrivalTimeMs;
     private final RequestTiming timing;
-    private final ProduceResponseData response = new ProduceResponseData();
+    private final ProduceResponse response;
     private final AtomicInteger frameUserCount = new AtomicInteger(1);
     private final AtomicInteger unappendedPartCount = new AtomicInteger(1);
     private final AtomicInteger incompletePartCount = new AtomicInteger(1);
     private volatile @Nullable Errors lastError;
     private int reservedRecordErrorCount;
 
-    ProduceOperation(ProduceRequestData data, InFlightRequest request, Shards shards, ProducerConnection producer) {
+    ProduceOperation(
+            ProduceRequestData data,
+            InFlightRequest request,
+            ProduceResponse response,
+            Shards shards,
+            ProducerConnection producer) {
         this.request = request;
         this.shards = shards;
         this.acks = data.acks();
-        // A table that grows takes cubic time for keys that collide.
-        response.setResponses(new ProduceResponseData.TopicProduceResponseCollection(
-                data.topicData().size()));
+        this.response = response;
         if (acks == 0) {
             request.getConnection().recordProduceWithoutAcks();
         }
@@ -98,7 +94,7 @@ final class ProduceOperation {
     }
 
     boolean isThrottled() {
-        return response.throttleTimeMs() > 0;
+        return response.getThrottleTimeMs() > 0;
     }
 
     int getTimeoutMs() {
@@ -158,7 +154,7 @@ final class ProduceOperation {
      * bounds the time of encoding them on an event loop.
      */
     private synchronized int reserveRecordErrors(int errorCount) {
-        if (acks == 0 || getVersion() < MIN_RECORD_ERROR_VERSION) {
+        if (acks == 0 || getVersion() < ProduceResponse.MIN_RECORD_ERROR_VERSION) {
             return 0;
         }
         int guaranteedCount = Math.min(errorCount, GUARANTEED_RECORD_ERROR_COUNT);
@@ -174,38 +170,28 @@ final class ProduceOperation {
         return guaranteedCount + extraCount;
     }
 
-    TopicProduceResponse addTopicResponse(TopicProduceData topicData) {
-        TopicProduceResponse topicResponse =
-                new TopicProduceResponse().setName(topicData.name()).setTopicId(topicData.topicId());
-        response.responses().add(topicResponse);
-        return topicResponse;
+    /** Returns the result of a batch that belongs to no shard. */
+    PartitionResult rejectBatch(int partitionIndex, ApiError error) {
+        PartitionResult result = new PartitionResult(partitionIndex);
+        setError(result, null, error);
+        return result;
     }
 
-    void setError(PartitionProduceResponse partitionResponse, @Nullable PartitionId partitionId, ApiError error) {
+    void setError(PartitionResult result, @Nullable PartitionId partitionId, ApiError error) {
         Errors code = error.is(Errors.KAFKA_STORAGE_ERROR) && getVersion() < MIN_STORAGE_ERROR_VERSION
                 ? Errors.NOT_LEADER_OR_FOLLOWER
                 : error.error();
         lastError = code;
         getMetrics().recordProduceError(code);
-        partitionResponse
-                .setErrorCode(code.code())
-                .setErrorMessage(error.message())
-                .setBaseOffset(-1)
-                .setLogAppendTimeMs(-1);
-        setHint(partitionResponse, LeaderHint.findHint(shards, partitionId, code.code(), request.getListenerName()));
+        result.errorCode = code.code();
+        result.errorMessage = error.message();
+        result.hint = LeaderHint.findHint(shards, partitionId, code.code(), request.getListenerName());
     }
 
     /** Called for a batch that another broker has committed. Only librdkafka follows the hint of a success. */
-    void addLeaderHint(PartitionProduceResponse partitionResponse, PartitionId partitionId) {
+    void addLeaderHint(PartitionResult result, PartitionId partitionId) {
         if (software == ClientSoftware.LIBRDKAFKA) {
-            setHint(partitionResponse, LeaderHint.findHint(shards, partitionId, request.getListenerName()));
-        }
-    }
-
-    private void setHint(PartitionProduceResponse partitionResponse, @Nullable LeaderHint hint) {
-        if (hint != null && getVersion() >= MIN_HINT_VERSION) {
-            partitionResponse.currentLeader().setLeaderId(hint.leader().id()).setLeaderEpoch(hint.leaderEpoch());
-            addEndpoint(hint.leader());
+            result.hint = LeaderHint.findHint(shards, partitionId, request.getListenerName());
         }
     }
 
@@ -236,28 +222,17 @@ final class ProduceOperation {
         Errors error = lastError;
         ClientActivity activity = request.getConnection().getActivity();
         if (activity.hasForwardedBatch() && software != ClientSoftware.LIBRDKAFKA) {
-            response.setThrottleTimeMs(Math.max(response.throttleTimeMs(), MetadataRefreshTrigger.THROTTLE_TIME_MS));
+            response.setThrottleTimeMs(Math.max(response.getThrottleTimeMs(), MetadataRefreshTrigger.THROTTLE_TIME_MS));
         }
         if (error != null && !activity.isOutputClosed()) {
             request.setWriteListener(() -> timing.setResponseTimeMs(getClock().getMonotonicMs()));
         }
         if (acks != 0) {
-            request.sendResponse(response);
+            request.writeResponse(response);
         } else if (error == null) {
             request.omitResponse();
         } else {
             request.closeConnection("Produce with acks=0 failed with " + error);
-        }
-    }
-
-    private synchronized void addEndpoint(BrokerAddress broker) {
-        if (response.nodeEndpoints().find(broker.id()) == null) {
-            response.nodeEndpoints()
-                    .add(new ProduceResponseData.NodeEndpoint()
-                            .setNodeId(broker.id())
-                            .setHost(broker.host())
-                            .setPort(broker.port())
-                            .setRack(broker.rack()));
         }
     }
 

@@ -1,21 +1,21 @@
 package io.runflat.kafka.produce;
 
+import io.netty.buffer.ByteBuf;
 import io.runflat.common.PartitionId;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.connection.ClientConnection;
 import io.runflat.kafka.connection.InFlightRequest;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.kafka.protocol.TopicReference;
+import io.runflat.kafka.record.RecordRules;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.AclOperation;
+import io.runflat.replication.BatchIdentity;
 import io.runflat.replication.Shards;
-import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 import org.jspecify.annotations.Nullable;
@@ -40,13 +40,13 @@ final class ProducePipeline {
     }
 
     void submitRequest(ProduceRequestData data, InFlightRequest request) {
-        ProduceOperation operation = new ProduceOperation(data, request, shards, producer);
-        List<ShardAppend> appends = new ArrayList<>(queues.size());
-        for (ValidationQueue queue : queues) {
-            appends.add(new ShardAppend(operation, queue));
-        }
+        ProduceResponse response =
+                new ProduceResponse(request.getVersion(), data.topicData().size(), request.getRecordsCount());
+        ProduceOperation operation = new ProduceOperation(data, request, response, shards, producer);
+        @Nullable ShardAppend[] appends = new ShardAppend[queues.size()];
         unknownPartitions.removeExpired(operation);
         Permissions permissions = request.getPermissions();
+        ByteBuf frame = request.getFrame();
         int recordsOrdinal = 0;
         for (TopicProduceData topicData : data.topicData()) {
             TopicReference reference = new TopicReference(topicData.name(), topicData.topicId());
@@ -54,46 +54,59 @@ final class ProducePipeline {
             ApiError topicError = permissions.isAllowedOnTopic(AclOperation.WRITE, reference, topic)
                     ? checkTopic(data, topic)
                     : new ApiError(Errors.TOPIC_AUTHORIZATION_FAILED);
-            TopicProduceResponse topicResponse = operation.addTopicResponse(topicData);
+            RecordRules rules = topic == null
+                    ? RecordRules.NONE
+                    : RecordRules.createRules(topic.config(), request.getLoop().getClock());
+            response.addTopic(reference, topicData.partitionData().size());
             for (PartitionProduceData partitionData : topicData.partitionData()) {
-                PartitionProduceResponse response = new PartitionProduceResponse().setIndex(partitionData.index());
-                topicResponse.partitionResponses().add(response);
                 boolean hasRecords = partitionData.records() != null;
                 int index = hasRecords ? request.getRecordsIndex(recordsOrdinal) : 0;
                 int length = hasRecords ? request.getRecordsLength(recordsOrdinal++) : 0;
                 PartitionId partitionId = Partitions.findPartitionId(topic, partitionData.index());
-                BatchRange batch = new BatchRange(request.getFrame(), index, length);
                 if (operation.isThrottled()
                         && operation.getTiming().reversesRetries()
-                        && !batch.readIdentity().isIdempotent()) {
+                        && !BatchIdentity.readIdentity(frame, index, length).isIdempotent()) {
                     connection.getSession().getMuteExemption().recordForwardableBatch(data.timeoutMs());
                 }
                 if (topicError.isFailure()) {
-                    operation.setError(response, null, topicError);
+                    response.addResult(operation.rejectBatch(partitionData.index(), topicError));
                 } else if (topic == null || partitionId == null) {
-                    if (!unknownPartitions.addRejection(reference, partitionData.index(), batch, operation)) {
+                    BatchIdentity identity = BatchIdentity.readIdentity(frame, index, length);
+                    if (!unknownPartitions.addRejection(reference, partitionData.index(), identity, operation)) {
                         connection.closeChannel("Produce requests name more than "
                                 + UnresolvedRejections.MAX_PARTITION_COUNT + " unknown partitions");
                     }
-                    operation.setError(response, null, new ApiError(reference.getMissingError(topic)));
+                    response.addResult(operation.rejectBatch(
+                            partitionData.index(), new ApiError(reference.getMissingError(topic))));
                 } else {
                     UnresolvedRejections.Rejection earlier =
                             unknownPartitions.removeRejection(reference, partitionId.index());
-                    appends.get(partitionId.getShardIndex(queues.size()))
-                            .addBatch(partitionId, topic.config(), batch, response, earlier);
+                    response.addResult(getAppend(appends, partitionId, operation)
+                            .addBatch(partitionId, topic.config(), rules, frame, index, length, earlier));
                 }
             }
         }
         submitAppends(operation, appends);
     }
 
+    private ShardAppend getAppend(
+            @Nullable ShardAppend[] appends, PartitionId partitionId, ProduceOperation operation) {
+        int shardIndex = partitionId.getShardIndex(appends.length);
+        ShardAppend append = appends[shardIndex];
+        if (append == null) {
+            append = new ShardAppend(operation, queues.get(shardIndex));
+            appends[shardIndex] = append;
+        }
+        return append;
+    }
+
     /** The connection's own shard comes last, so that the other shards work in parallel with it. */
-    private void submitAppends(ProduceOperation operation, List<ShardAppend> appends) {
+    private void submitAppends(ProduceOperation operation, @Nullable ShardAppend[] appends) {
         int ownIndex = connection.getShard().getIndex();
-        for (int i = 1; i <= appends.size(); i++) {
-            int shardIndex = (ownIndex + i) % appends.size();
-            ShardAppend append = appends.get(shardIndex);
-            if (!append.isEmpty()) {
+        for (int i = 1; i <= appends.length; i++) {
+            int shardIndex = (ownIndex + i) % appends.length;
+            ShardAppend append = appends[shardIndex];
+            if (append != null) {
                 operation.addPart();
                 ValidationQueue queue = queues.get(shardIndex);
                 if (shardIndex == ownIndex) {

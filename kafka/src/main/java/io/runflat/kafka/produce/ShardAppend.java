@@ -15,13 +15,12 @@ import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.AppendRequest;
+import io.runflat.replication.BatchIdentity;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.RejectionHistory;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 import org.jspecify.annotations.Nullable;
@@ -70,28 +69,27 @@ final class ShardAppend {
     }
 
     /** {@code earlierRejection} is from the time before the partition existed. */
-    void addBatch(
+    PartitionResult addBatch(
             PartitionId partitionId,
             TopicConfig config,
-            BatchRange range,
-            PartitionProduceResponse response,
+            RecordRules rules,
+            ByteBuf frame,
+            int index,
+            int length,
             UnresolvedRejections.@Nullable Rejection earlierRejection) {
-        batchBytes += range.length();
-        batches.add(new Batch(partitionId, config, range, response, earlierRejection));
-    }
-
-    boolean isEmpty() {
-        return batches.isEmpty();
+        Batch batch = new Batch(partitionId, config, rules, frame, index, length, earlierRejection);
+        batchBytes += length;
+        batches.add(batch);
+        return batch;
     }
 
     /** Called before a wait. A small frame would pin its whole read buffer, of which only the frame is charged. */
     void detachFromReadBuffer() {
-        detached = RequestFrameDecoder.pinsLargerBuffer(batches.getFirst().range.frame());
+        detached = RequestFrameDecoder.pinsLargerBuffer(batches.getFirst().source);
         if (detached) {
             for (Batch batch : batches) {
-                BatchRange source = batch.range;
-                ByteBuf copy = operation.getHeldBatches().copyBatch(source.frame(), source.index(), source.length());
-                batch.range = new BatchRange(copy, 0, source.length());
+                batch.source = operation.getHeldBatches().copyBatch(batch.source, batch.index, batch.length);
+                batch.index = 0;
             }
             operation.releaseFrame();
         }
@@ -155,7 +153,7 @@ final class ShardAppend {
             return false;
         }
         if (detached) {
-            batches.forEach(batch -> operation.getHeldBatches().releaseCopy(batch.range.frame()));
+            batches.forEach(batch -> operation.getHeldBatches().releaseCopy(batch.source));
         } else {
             operation.releaseFrame();
         }
@@ -174,42 +172,50 @@ final class ShardAppend {
         return queue.getShard().getLoop().getClock().getMonotonicNanos();
     }
 
-    private final class Batch implements AppendCallback {
+    private final class Batch extends PartitionResult implements AppendCallback {
         private final PartitionId partitionId;
         private final TopicConfig config;
-        private BatchRange range;
+        private final RecordRules rules;
+        private final int length;
+
+        /** The frame, or a copy of the batch. */
+        private ByteBuf source;
+
+        private int index;
         private final UnresolvedRejections.@Nullable Rejection earlierRejection;
-        private final PartitionProduceResponse response;
+
         private ApiError validationError = ApiError.NONE;
         private ApiError topicRuleError = ApiError.NONE;
-        private List<BatchIndexAndErrorMessage> recordErrors = List.of();
+
         private @Nullable Partition partition;
 
         Batch(
                 PartitionId partitionId,
                 TopicConfig config,
-                BatchRange range,
-                PartitionProduceResponse response,
+                RecordRules rules,
+                ByteBuf source,
+                int index,
+                int length,
                 UnresolvedRejections.@Nullable Rejection earlierRejection) {
+            super(partitionId.index());
             this.partitionId = partitionId;
             this.config = config;
-            this.range = range;
+            this.rules = rules;
+            this.source = source;
+            this.index = index;
+            this.length = length;
             this.earlierRejection = earlierRejection;
-            this.response = response;
         }
 
         void validateBatch(long limitBytes) {
-            validationError =
-                    BatchValidator.checkHeader(range.frame(), range.index(), range.length(), operation.getVersion());
-            topicRuleError = BatchValidator.checkSize(range.length(), config);
+            validationError = BatchValidator.checkHeader(source, index, length, operation.getVersion());
+            topicRuleError = BatchValidator.checkSize(length, config);
             if (validationError.isFailure() || topicRuleError.isFailure()) {
                 return;
             }
             try {
-                RecordRules rules = RecordRules.createRules(
-                        config, queue.getShard().getLoop().getClock());
-                BatchValidator.RecordSummary records =
-                        BatchValidator.checkRecords(range.frame(), range.index(), limitBytes, rules);
+
+                BatchValidator.RecordSummary records = BatchValidator.checkRecords(source, index, limitBytes, rules);
                 if (records.invalidRecords() != null) {
                     setRecordErrors(records.invalidRecords());
                 }
@@ -224,8 +230,7 @@ final class ShardAppend {
         }
 
         private void setRecordErrors(InvalidRecords invalidRecords) {
-            recordErrors = operation.listRecordErrors(
-                    invalidRecords, RecordBatches.getRecordCount(range.frame(), range.index()));
+            recordErrors = operation.listRecordErrors(invalidRecords, RecordBatches.getRecordCount(source, index));
             if (invalidRecords.isMalformed()) {
                 validationError = invalidRecords.createBatchError();
             } else {
@@ -240,12 +245,13 @@ final class ShardAppend {
                 earlierRejection.addToHistory(rejections, partitionId);
             }
             if (violatesTopicRules() && !mayBeStoredRetry()) {
-                failInvalidBatch(topicRuleError);
+                failBatch(topicRuleError);
             } else if (validationError.isFailure()) {
                 if (validationError.is(Errors.CORRUPT_MESSAGE)) {
-                    rejections.recordCorruptBatch(partitionId, range.readIdentity(), origin);
+                    rejections.recordCorruptBatch(
+                            partitionId, BatchIdentity.readIdentity(source, index, length), origin);
                 }
-                failInvalidBatch(validationError);
+                failBatch(validationError);
             } else if (partition == null) {
                 queue.getShard().redirectAppend(partitionId, fillRequest(), this);
             } else {
@@ -254,15 +260,13 @@ final class ShardAppend {
         }
 
         private AppendRequest fillRequest() {
-            return appendRequest
-                    .setBatch(range.frame(), range.index(), range.length())
-                    .setViolatesTopicRules(violatesTopicRules());
+            return appendRequest.setBatch(source, index, length).setViolatesTopicRules(violatesTopicRules());
         }
 
         private boolean mayBeStoredRetry() {
             return !validationError.isFailure()
                     && (origin.profile().reversesRetries()
-                            || range.readIdentity().isIdempotent());
+                            || BatchIdentity.readIdentity(source, index, length).isIdempotent());
         }
 
         private boolean violatesTopicRules() {
@@ -272,41 +276,40 @@ final class ShardAppend {
         @Override
         public void onAppendComplete(PartitionError error, long baseOffset, long logAppendTimeMs) {
             if (partition != null && !partition.isClosed()) {
-                response.setLogStartOffset(partition.getCommittedLogStartOffset());
+                logStartOffset = partition.getCommittedLogStartOffset();
+            }
+            if (error != PartitionError.TOPIC_RULE_VIOLATED) {
+                // A retry can succeed although its records violate the topic's current rules.
+                recordErrors = List.of();
             }
             if (error == PartitionError.NONE) {
-                response.setBaseOffset(baseOffset).setLogAppendTimeMs(logAppendTimeMs);
+                this.baseOffset = baseOffset;
+                this.logAppendTimeMs = logAppendTimeMs;
                 if (baseOffset == UNKNOWN_OFFSET) {
                     // The client reports this code as a success.
-                    response.setErrorCode(Errors.DUPLICATE_SEQUENCE_NUMBER.code());
+                    errorCode = Errors.DUPLICATE_SEQUENCE_NUMBER.code();
                 }
                 if (partition == null || partition.checkLeader(Partition.ANY_EPOCH) != PartitionError.NONE) {
-                    operation.addLeaderHint(response, partitionId);
+                    operation.addLeaderHint(this, partitionId);
                 }
                 if (committedCount++ == 0) {
                     operation.recordCommittedBatches();
                 }
-                committedBytes += range.length();
+                committedBytes += length;
                 completeBatch();
             } else if (error == PartitionError.TOPIC_RULE_VIOLATED) {
-                failInvalidBatch(topicRuleError);
+                failBatch(topicRuleError);
             } else {
                 failBatch(operation.convertError(error));
             }
         }
 
-        private void failInvalidBatch(ApiError error) {
-            response.setRecordErrors(recordErrors);
-            failBatch(error);
-        }
-
         private void failBatch(ApiError error) {
-            operation.setError(response, partitionId, error);
+            operation.setError(this, partitionId, error);
             completeBatch();
         }
 
         private void completeBatch() {
-
             if (++completedCount == batches.size()) {
                 recordMetrics();
                 operation.onPartComplete();

@@ -49,11 +49,11 @@ final class UnresolvedRejections {
     }
 
     /** Returns false if {@link #MAX_PARTITION_COUNT} is reached. */
-    boolean addRejection(TopicReference topic, int partitionIndex, BatchRange batch, ProduceOperation operation) {
+    boolean addRejection(TopicReference topic, int partitionIndex, BatchIdentity identity, ProduceOperation operation) {
         if (rejections.size() >= MAX_PARTITION_COUNT) {
             return false;
         }
-        BatchIdentity identity = batch.readIdentity();
+
         if (!identity.isIdempotent() && topic.name().length() <= TopicNames.MAX_LENGTH) {
             Key key = new Key(topic, partitionIndex);
             RequestTiming timing = operation.getTiming();

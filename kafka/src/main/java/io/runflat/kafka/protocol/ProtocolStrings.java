@@ -13,6 +13,11 @@ public final class ProtocolStrings {
 
     /** Returns the heap of the characters. The JVM stores two bytes for each, unless all are Latin-1. */
     public static int estimateHeapBytes(String text) {
-        return text.chars().allMatch(character -> character <= 0xff) ? text.length() : 2 * text.length();
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) > 0xff) {
+                return 2 * text.length();
+            }
+        }
+        return text.length();
     }
 }

@@ -36,7 +36,8 @@ final class ReplicaSet {
 
     @Nullable
     ReplicaProgress findReplica(int brokerId) {
-        for (ReplicaProgress replica : replicas) {
+        for (int i = 0; i < replicas.size(); i++) {
+            ReplicaProgress replica = replicas.get(i);
             if (replica.brokerId == brokerId) {
                 return replica;
             }

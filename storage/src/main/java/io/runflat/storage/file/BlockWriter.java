@@ -31,10 +31,17 @@ public final class BlockWriter {
 
     /** Consumes the remaining bytes of {@code source}. */
     public void putBytes(ByteBuffer source) throws IOException {
-        while (source.hasRemaining()) {
-            int length = Math.min(source.remaining(), staging.remaining());
-            staging.put(source.slice(source.position(), length));
-            source.position(source.position() + length);
+        putRange(source, source.position(), source.remaining());
+        source.position(source.limit());
+    }
+
+    /** Does not change the position of {@code source}. */
+    public void putRange(ByteBuffer source, int index, int length) throws IOException {
+        for (int copiedBytes = 0; copiedBytes < length; ) {
+            int partBytes = Math.min(length - copiedBytes, staging.remaining());
+            staging.put(staging.position(), source, index + copiedBytes, partBytes)
+                    .position(staging.position() + partBytes);
+            copiedBytes += partBytes;
             writeIfFull();
         }
     }

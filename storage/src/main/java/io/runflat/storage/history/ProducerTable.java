@@ -6,6 +6,7 @@ import static io.runflat.storage.history.RowArray.RING_SIZE;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
+import io.runflat.common.RangeChecksum;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.RememberedBatch;
@@ -13,7 +14,6 @@ import io.runflat.storage.file.FormatVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -282,10 +282,10 @@ public final class ProducerTable implements ProducerHistory {
      * timestamps for a retry.
      */
     private static int computeRecordsChecksum(ByteBuf buffer, int index) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(buffer.nioBuffer(
-                index + RecordBatches.HEADER_SIZE, RecordBatches.getSize(buffer, index) - RecordBatches.HEADER_SIZE));
-        int value = (int) checksum.getValue();
+        int value = RangeChecksum.computeChecksum(
+                buffer,
+                index + RecordBatches.HEADER_SIZE,
+                RecordBatches.getSize(buffer, index) - RecordBatches.HEADER_SIZE);
         return value == NO_CHECKSUM ? ~NO_CHECKSUM : value;
     }
 }

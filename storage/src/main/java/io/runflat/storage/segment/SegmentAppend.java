@@ -20,6 +20,7 @@ final class SegmentAppend {
     private final SharedFiles sharedFiles;
     private final BlockBuilder pending;
     private final Segment segment;
+    private final Trailer trailer;
     private final List<BatchLocation> locations;
     private final boolean compresses;
     private final ByteBuf slots = Unpooled.buffer();
@@ -46,6 +47,7 @@ final class SegmentAppend {
         this.pending = pending;
         pending.clearBatches();
         this.segment = segment;
+        this.trailer = new Trailer(segment);
         this.locations = locations;
         this.compresses = compresses;
         this.nextSlotPosition = getFirstSlot() * segment.indexIntervalBytes();
@@ -87,7 +89,7 @@ final class SegmentAppend {
                 output.putBytes(reference.encodeReference(segment.id()));
                 indexBatch(buffer, index, output.getPosition());
             } else {
-                writeBatch(buffer, index, view.slice(viewIndex, size), output);
+                writeBatch(buffer, index, view, viewIndex, output);
             }
             index += size;
         }
@@ -101,8 +103,9 @@ final class SegmentAppend {
             writeBlock(header, pending.getPayload(), output);
         } else {
             ByteBuf batches = pending.getBatches();
+            ByteBuffer view = batches.nioBuffer().slice();
             for (int index = 0; index < batches.capacity(); index += RecordBatches.getSize(batches, index)) {
-                writeBatch(batches, index, batches.nioBuffer(index, RecordBatches.getSize(batches, index)), output);
+                writeBatch(batches, index, view, index, output);
             }
         }
         pending.clearBatches();
@@ -148,19 +151,20 @@ final class SegmentAppend {
         return reference;
     }
 
-    private void writeBatch(ByteBuf buffer, int index, ByteBuffer batch, BlockWriter output) throws IOException {
-        ByteBuffer trailer = Trailer.encodeTrailer(segment, batch.slice(batch.position(), RecordBatches.HEADER_SIZE));
-        output.putBytes(batch);
-        output.putBytes(trailer);
+    private void writeBatch(ByteBuf buffer, int index, ByteBuffer view, int viewIndex, BlockWriter output)
+            throws IOException {
+        output.putRange(view, viewIndex, RecordBatches.getSize(buffer, index));
+        output.putBytes(trailer.encodeTrailer(view, viewIndex, RecordBatches.HEADER_SIZE));
         indexBatch(buffer, index, output.getPosition());
     }
 
     private void writeBlock(BlockHeader header, ByteBuffer payload, BlockWriter output) throws IOException {
         ByteBuffer encodedHeader = header.encodeHeader();
-        ByteBuffer trailer = Trailer.encodeTrailer(segment, encodedHeader);
+        ByteBuffer encodedTrailer =
+                trailer.encodeTrailer(encodedHeader, encodedHeader.position(), encodedHeader.remaining());
         output.putBytes(encodedHeader);
         output.putBytes(payload);
-        output.putBytes(trailer);
+        output.putBytes(encodedTrailer);
         indexRecord(header.endOffset(), output.getPosition(), header.batchBytes(), header.maxTimestampMs());
     }
 

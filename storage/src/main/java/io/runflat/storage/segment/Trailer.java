@@ -1,8 +1,10 @@
 package io.runflat.storage.segment;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.RecordBatches;
 import io.runflat.storage.file.Checksums;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 
 /**
  * Ties a plain batch or a compressed block to the segment that it was written for. It is the checksum of that record's
@@ -11,18 +13,29 @@ import java.nio.ByteBuffer;
 final class Trailer {
     static final int SIZE = Integer.BYTES;
 
-    private Trailer() {}
+    private final CRC32C checksum = new CRC32C();
 
-    /** Does not change the position of {@code header}. */
-    static ByteBuffer encodeTrailer(Segment segment, ByteBuffer header) {
-        return ByteBuffer.allocate(SIZE).putInt(0, computeChecksum(segment, header));
+    /** The salt, and the header of the current record. */
+    private final ByteBuffer input =
+            ByteBuffer.allocate(Long.BYTES + Math.max(RecordBatches.HEADER_SIZE, BlockHeader.SIZE));
+
+    private final ByteBuffer encoded = ByteBuffer.allocate(SIZE);
+
+    Trailer(Segment segment) {
+        input.putLong(0, segment.id());
+    }
+
+    /** The result is valid until the next call. Does not change the position of {@code source}. */
+    ByteBuffer encodeTrailer(ByteBuffer source, int headerIndex, int headerBytes) {
+        input.put(Long.BYTES, source, headerIndex, headerBytes);
+        checksum.reset();
+        checksum.update(input.array(), 0, Long.BYTES + headerBytes);
+        return encoded.clear().putInt(0, (int) checksum.getValue());
     }
 
     static boolean isExpectedTrailer(Segment segment, ByteBuf buffer, int index, int headerBytes, int recordBytes) {
-        return buffer.getInt(index + recordBytes) == computeChecksum(segment, buffer.nioBuffer(index, headerBytes));
-    }
-
-    private static int computeChecksum(Segment segment, ByteBuffer header) {
-        return Checksums.computeChecksum(segment.id(), header, header.position(), header.remaining());
+        return buffer.getInt(index + recordBytes)
+                == Checksums.computeChecksum(
+                        segment.id(), buffer.nioBuffer(index, headerBytes).slice(), 0, headerBytes);
     }
 }
