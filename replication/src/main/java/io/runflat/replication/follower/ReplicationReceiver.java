@@ -26,8 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The follower's end of one connection to a leader shard. It coalesces reports and returns byte credit. */
 final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Handler {
-    /** The longest wait for the disk before received data is reported. A stalled disk adds this to the latency. */
-    private static final long REPORT_DELAY_NANOS = 4_000_000;
+    /**
+     * Received data that has not become durable is reported at the second multiple of this, so the shards of a thread
+     * report together. A stalled disk adds up to twice this to the latency.
+     */
+    private static final long REPORT_STEP_NANOS = 2_000_000;
 
     private static final long IDLE_TIMEOUT_MS = 5_000;
     /** Bounds the leader's wait for a message while one of its own is still arriving. */
@@ -101,7 +104,12 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
     }
 
     void scheduleSend(boolean urgent) {
-        sendTask.requestRunWithin(urgent ? 0 : REPORT_DELAY_NANOS);
+        if (urgent) {
+            sendTask.requestRun();
+        } else if (!sendTask.isRequested()) {
+            long nowNanos = shard.getLoop().getClock().getMonotonicNanos();
+            sendTask.requestRunAt((Math.floorDiv(nowNanos, REPORT_STEP_NANOS) + 2) * REPORT_STEP_NANOS);
+        }
     }
 
     private void sendQueued() {

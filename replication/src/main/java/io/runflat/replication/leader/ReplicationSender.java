@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The leader's end of one follower connection. It coalesces the streams that have changed into one message.
  *
- * <p>An idle connection sends at once, as does one with a full message. A busy one waits for its {@link SendInterval}.
+ * <p>It sends at the end of the cycle, after the {@link SendInterval} unless the message is full.
  */
 public final class ReplicationSender implements ConnectionListener, FollowerMessages.Handler {
     /** One turn of a stream in the rotation. */
@@ -94,7 +94,6 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
 
     private long expectedBytes;
     private long acknowledgmentDelayNanos;
-    private int lastDataStreamCount;
     private long firstEnqueueNanos;
     private long lastSendNanos;
     private long lastEchoedSendNanos;
@@ -233,9 +232,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
         if (kind == ConnectionKind.LIVE && expectedBytes >= MAX_MESSAGE_BYTES) {
             sendTask.requestRun();
         } else if (!sendTask.isRequested()) {
-            long intervalNanos = SendInterval.computeNanos(
-                    acknowledgmentDelayNanos, lastDataStreamCount, firstPendingSendMs != NOT_WAITING);
-            sendTask.requestRunWithin(lastSendNanos + intervalNanos - getNanos());
+            sendTask.requestRunAt(SendInterval.computeNextSendNanos(lastSendNanos, acknowledgmentDelayNanos));
         }
     }
 
@@ -247,11 +244,8 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
             long overheadBytes = (long) sendQueue.size() * LeaderMessages.DATA_ENTRY_OVERHEAD;
             ByteBuf message =
                     startMessage(Math.clamp(expectedBytes + overheadBytes, 0, MAX_MESSAGE_BYTES + MAX_CHUNK_BYTES));
-            lastDataStreamCount = 0;
             while (!sendQueue.isEmpty() && message.readableBytes() < MAX_MESSAGE_BYTES) {
-                int startIndex = message.writerIndex();
                 takeNextStream().writeEntries(message);
-                lastDataStreamCount += message.writerIndex() - startIndex > LeaderMessages.DATA_ENTRY_OVERHEAD ? 1 : 0;
             }
             expectedBytes = sendQueue.isEmpty() ? 0 : expectedBytes - message.readableBytes();
             sendMessage(message);

@@ -1,29 +1,23 @@
 package io.runflat.replication.leader;
 
 /**
- * The minimum time between two messages of a connection. A message costs its follower a wake-up, a WAL commit and a
- * report, and its commit costs each consumer a Fetch, so a busy connection sends fewer and larger ones.
+ * Limits the packet rate to a follower whose acknowledgments are slow, as on a network that is short of packets. Other
+ * connections send at the end of each cycle.
  */
 final class SendInterval {
-    private static final long MAX_NANOS = 5_000_000;
-
-    /**
-     * Above four partitions with new data per millisecond, each message is larger than the last until the limit is
-     * reached.
-     */
-    private static final long NANOS_PER_STREAM = 250_000;
-
-    private static final long MAX_STREAM_NANOS = 4_000_000;
+    private static final long MIN_NANOS = 1_000_000;
+    private static final long MAX_NANOS = 4_000_000;
+    private static final int MESSAGES_PER_ACKNOWLEDGMENT_DELAY = 3;
 
     private SendInterval() {}
 
     /**
-     * @param streamCount the streams that had data in the previous message
-     * @param isAwaitingResponse whether a message awaits its report. If none does, the producers may be waiting for
-     *     this one.
+     * Returns the earliest monotonic time of the next message. It is a multiple of 1, 2 or 4 ms, so the shards of a
+     * thread send in the same cycle and share a packet.
      */
-    static long computeNanos(long acknowledgmentDelayNanos, int streamCount, boolean isAwaitingResponse) {
-        long streamNanos = isAwaitingResponse ? Math.min(streamCount * NANOS_PER_STREAM, MAX_STREAM_NANOS) : 0;
-        return Math.clamp(acknowledgmentDelayNanos / 2, streamNanos, MAX_NANOS);
+    static long computeNextSendNanos(long lastSendNanos, long acknowledgmentDelayNanos) {
+        long maxIntervalNanos = Math.min(acknowledgmentDelayNanos / MESSAGES_PER_ACKNOWLEDGMENT_DELAY, MAX_NANOS);
+        long intervalNanos = Long.highestOneBit(maxIntervalNanos / MIN_NANOS) * MIN_NANOS;
+        return intervalNanos == 0 ? lastSendNanos : (Math.floorDiv(lastSendNanos, intervalNanos) + 1) * intervalNanos;
     }
 }

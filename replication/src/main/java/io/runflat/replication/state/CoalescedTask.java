@@ -2,17 +2,19 @@ package io.runflat.replication.state;
 
 import io.runflat.common.EventLoop;
 
-/** Runs an action once for any number of requests, no later than the earliest of them asked for. */
+/** Runs an action once for any number of requests, at the end of the cycle that the earliest of them asked for. */
 public final class CoalescedTask {
-    private static final long NOT_SCHEDULED = Long.MAX_VALUE;
+    private static final long NEVER = Long.MAX_VALUE;
 
     private final EventLoop loop;
     private final Runnable action;
-    private final Runnable immediateRun = this::runImmediate;
-    private final Runnable delayedRun = this::runDelayed;
-    private boolean requested;
+    private final Runnable runTask = this::runAction;
+    private final Runnable timerTask = this::onTimer;
     private boolean submitted;
-    private long timerDelayNanos = NOT_SCHEDULED;
+    private long dueNanos = NEVER;
+
+    /** The time of the earliest pending timer. Timers are not cancelled, since a later request can use them. */
+    private long timerNanos = NEVER;
 
     public CoalescedTask(EventLoop loop, Runnable action) {
         this.loop = loop;
@@ -20,43 +22,43 @@ public final class CoalescedTask {
     }
 
     public boolean isRequested() {
-        return requested;
+        return submitted || dueNanos != NEVER;
     }
 
     /** Runs the action at the end of the loop's cycle. */
     public void requestRun() {
-        requested = true;
         if (!submitted) {
             submitted = true;
-            loop.executeAtCycleEnd(immediateRun);
+            loop.executeAtCycleEnd(runTask);
         }
     }
 
-    /** A timer that is already pending is reused if it was not set for longer, so the action may run early. */
     public void requestRunWithin(long delayNanos) {
-        if (delayNanos <= 0) {
+        requestRunAt(loop.getClock().getMonotonicNanos() + delayNanos);
+    }
+
+    /** Runs the action at the monotonic {@code timeNanos}, unless another request runs it before. */
+    public void requestRunAt(long timeNanos) {
+        dueNanos = Math.min(dueNanos, timeNanos);
+        long nowNanos = loop.getClock().getMonotonicNanos();
+        if (dueNanos <= nowNanos) {
             requestRun();
-            return;
-        }
-        requested = true;
-        if (!submitted && delayNanos < timerDelayNanos) {
-            timerDelayNanos = delayNanos;
-            loop.scheduleNanos(delayNanos, delayedRun);
+        } else if (!submitted && dueNanos < timerNanos) {
+            timerNanos = dueNanos;
+            loop.scheduleNanos(dueNanos - nowNanos, timerTask);
         }
     }
 
-    private void runImmediate() {
+    private void runAction() {
         submitted = false;
-        if (requested) {
-            requested = false;
-            action.run();
-        }
+        dueNanos = NEVER;
+        action.run();
     }
 
-    private void runDelayed() {
-        timerDelayNanos = NOT_SCHEDULED;
-        if (requested) {
-            requestRun();
+    private void onTimer() {
+        timerNanos = NEVER;
+        if (dueNanos != NEVER) {
+            requestRunAt(dueNanos);
         }
     }
 }

@@ -6,17 +6,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SendIntervalTest {
-    @ParameterizedTest(name = "{0}")
-    @CsvSource(textBlock = """
-            one partition,                        1000,   1, true,   500
-            a producer that waits for its flush,  1000, 100, false,  500
-            a few busy partitions,                1000,   8, true,  2000
-            many busy partitions,                 1000, 100, true,  4000
-            a slow network,                      40000, 100, true,  5000
-            """)
-    void growsWithTheDelayAndWithConcurrentStreams(
-            String name, long delayMicros, int streamCount, boolean isAwaitingResponse, long expectedMicros) {
-        assertThat(SendInterval.computeNanos(delayMicros * 1000, streamCount, isAwaitingResponse))
-                .isEqualTo(expectedMicros * 1000);
+    @ParameterizedTest
+    @CsvSource({
+        "8100, 0, 8100",
+        "8100, 2999, 8100",
+        "8100, 3000, 9000",
+        "8100, 6000, 10000",
+        "9900, 11000, 10000",
+        "8000, 12000, 12000",
+        "8100, 500000, 12000",
+        "-8100, 12000, -8000"
+    })
+    void nextSendIsAtOnceOrAtAMultipleOfTheInterval(long lastSendMicros, long delayMicros, long expectedMicros) {
+        assertThat(SendInterval.computeNextSendNanos(lastSendMicros * 1_000, delayMicros * 1_000))
+                .isEqualTo(expectedMicros * 1_000);
     }
 }
