@@ -268,7 +268,7 @@ final class CompactionPass {
         OutputSegment current = segment;
         if (current != null
                 && (rangeIndex == ranges.size()
-                        || isDirectoryFull()
+                        || (isDirectoryFull() && !current.staysTinyWith(ranges.get(rangeIndex)))
                         || ranges.get(rangeIndex).range().startOffset() != current.writer.getEndOffset()
                         || !needsRewriting(rangeIndex)
                         || !current.canMerge(ranges.get(rangeIndex), clock.estimateWriteTimeMs()))) {

@@ -108,6 +108,14 @@ final class OutputSegment {
                         || isSameInterval(writeTimeMs, next.times().writeTimeMs(), config.retentionMs()));
     }
 
+    /**
+     * Returns whether {@code next} adds at most one block to less than one. A file takes at least a block, so such
+     * ranges free space only by merging.
+     */
+    boolean staysTinyWith(HeldRange next) {
+        return sizeBytes < FileSystem.BLOCK_SIZE && next.sizeBytes() <= FileSystem.BLOCK_SIZE;
+    }
+
     /** The pass has applied the keys below {@code mapEndOffset}. */
     WriteTimes createTimes(long mapEndOffset, long nowMs) {
         return new WriteTimes(
