@@ -53,6 +53,7 @@ public final class PeerMonitor {
     private final Map<Integer, PeerLink> links = new ConcurrentSkipListMap<>();
     private final Queue<PeerLink> probeOrder = new ArrayDeque<>();
     private final LoadMeter load;
+    private final PeerCounts peerCounts;
     private volatile Consumer<Boolean> isolationListener = _ -> {};
     private volatile Runnable unresponsivePeerListener = () -> {};
     private volatile Supplier<List<PartitionId>> stalledPartitionSupplier = List::of;
@@ -70,6 +71,7 @@ public final class PeerMonitor {
         this.transport = transport;
         this.wallClocks = wallClocks;
         this.publisher = publisher;
+        this.peerCounts = new PeerCounts(brokerId);
         this.load = new LoadMeter(loop.getClock());
     }
 
@@ -152,6 +154,7 @@ public final class PeerMonitor {
     /** Probes exactly the peers that are unfenced. Brokers of the initial cluster version do not answer probes. */
     void updateLinks() {
         ClusterImage image = publisher.getAppliedImage();
+        peerCounts.applyImage(image);
         for (Map.Entry<Integer, PeerLink> entry : List.copyOf(links.entrySet())) {
             BrokerInfo peer = findProbedPeer(image, entry.getKey());
             if (peer == null || peer.epoch() != entry.getValue().getPeerEpoch()) {
@@ -208,13 +211,13 @@ public final class PeerMonitor {
         return isProbed && peer != null && !peer.fenced() ? peer : null;
     }
 
-    /** This reads every partition, so it does not run for every image. */
     @SuppressWarnings("ReferenceEquality") // Images share their unchanged parts.
     private void updatePeers() {
         ClusterImage image = publisher.getAppliedImage();
         if (image.topics() != peersImage.topics() || (image != peersImage && links.size() < 2)) {
             peersImage = image;
-            peers = Peers.findPeers(image, brokerId);
+            peerCounts.applyImage(image);
+            peers = Peers.findPeers(image, brokerId, peerCounts);
             updateLinks();
         }
     }

@@ -20,21 +20,8 @@ record Peers(Set<Integer> brokerIds, boolean leadsAlone) {
     private static final int MIN_PEER_COUNT = 2;
 
     /** Selects the brokers that share a partition with it, and if those are too few, the ones with the next IDs. */
-    static Peers findPeers(ClusterImage image, int brokerId) {
-        Set<Integer> brokerIds = new TreeSet<>();
-        Integer boxedId = brokerId;
-        boolean leadsAlone = false;
-        for (TopicInfo topic : image.topics().values()) {
-            for (PartitionInfo partition : topic.partitions()) {
-                if (partition.replicas().contains(boxedId)) {
-                    brokerIds.addAll(partition.replicas());
-                    leadsAlone |= partition.leader() == brokerId
-                            && partition.isr().size() == 1
-                            && partition.minInsyncReplicas() == 1;
-                }
-            }
-        }
-        brokerIds.remove(brokerId);
+    static Peers findPeers(ClusterImage image, int brokerId, PeerCounts counts) {
+        Set<Integer> brokerIds = counts.listPeerIds();
         List<Integer> successors = image.brokers().values().stream()
                 .filter(broker -> broker.id() != brokerId && !broker.fenced())
                 .map(BrokerInfo::id)
@@ -43,6 +30,6 @@ record Peers(Set<Integer> brokerIds, boolean leadsAlone) {
         for (int index = 0; index < successors.size() && brokerIds.size() < MIN_PEER_COUNT; index++) {
             brokerIds.add(successors.get(index));
         }
-        return new Peers(brokerIds, leadsAlone);
+        return new Peers(brokerIds, counts.leadsAlone());
     }
 }
