@@ -1,5 +1,7 @@
 package io.runflat.controller.admin;
 
+import java.util.Objects;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.control.log.MetadataWriter;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.Outcome;
@@ -52,16 +54,23 @@ public final class Revocations {
             if (revocation.barrier != null) {
                 revocation.barrier.advanceTime(elapsedMs);
             } else if (revocation.outcome == null && brokers.getLowestAppliedVersion() >= revocation.version) {
-                revocation.barrier = new ServingBarrier(state, brokers, writer.getWrittenVersion(), listServingIsrs());
+                revocation.barrier = new ServingBarrier(state, brokers, writer.getWrittenVersion(), listServingIsrs(revocation.version));
             }
             return findOutcome(revocation) != null;
         });
     }
 
-    /** The ISRs of a deleted topic may serve it until its tombstone is removed. */
-    private List<List<Integer>> listServingIsrs() {
+    /**
+     * Omits the partitions whose replicas have all applied {@code version}. The ISRs of a deleted topic may serve it
+     * until its tombstone is removed.
+     */
+    private List<List<Integer>> listServingIsrs(long version) {
+        List<Integer> laggingIds = state.getBrokers().stream()
+                .map(BrokerInfo::id)
+                .filter(brokerId -> brokers.getSession(brokerId).getAppliedVersion() < version)
+                .toList();
         List<List<Integer>> isrs = new ArrayList<>(ServingBarrier.listDistinctIsrs(
-                state.getTopics().stream().flatMap(topic -> topic.getPartitions().stream())));
+                state.getPartitionIndex().createSelection().addReplicasOf(laggingIds).streamIds().map(id -> Objects.requireNonNull(state.findPartition(id)))));
         state.getTombstones().forEach(tombstone -> isrs.addAll(tombstone.isrs()));
         isrs.addAll(state.getReplacedIsrs().keySet());
         return isrs;
