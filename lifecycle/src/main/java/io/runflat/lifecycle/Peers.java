@@ -2,12 +2,9 @@ package io.runflat.lifecycle;
 
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
-import io.runflat.metadata.PartitionInfo;
-import io.runflat.metadata.TopicInfo;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * The brokers that one broker probes.

@@ -1,14 +1,14 @@
 package io.runflat.controller.admin;
 
-import java.util.Objects;
-import io.runflat.metadata.BrokerInfo;
 import io.runflat.control.log.MetadataWriter;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.Outcome;
 import io.runflat.controller.broker.BrokerControl;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +54,8 @@ public final class Revocations {
             if (revocation.barrier != null) {
                 revocation.barrier.advanceTime(elapsedMs);
             } else if (revocation.outcome == null && brokers.getLowestAppliedVersion() >= revocation.version) {
-                revocation.barrier = new ServingBarrier(state, brokers, writer.getWrittenVersion(), listServingIsrs(revocation.version));
+                revocation.barrier = new ServingBarrier(
+                        state, brokers, writer.getWrittenVersion(), listServingIsrs(revocation.version));
             }
             return findOutcome(revocation) != null;
         });
@@ -69,8 +70,11 @@ public final class Revocations {
                 .map(BrokerInfo::id)
                 .filter(brokerId -> brokers.getSession(brokerId).getAppliedVersion() < version)
                 .toList();
-        List<List<Integer>> isrs = new ArrayList<>(ServingBarrier.listDistinctIsrs(
-                state.getPartitionIndex().createSelection().addReplicasOf(laggingIds).streamIds().map(id -> Objects.requireNonNull(state.findPartition(id)))));
+        List<List<Integer>> isrs = new ArrayList<>(ServingBarrier.listDistinctIsrs(state.getPartitionIndex()
+                .createSelection()
+                .addReplicasOf(laggingIds)
+                .streamIds()
+                .map(id -> Objects.requireNonNull(state.findPartition(id)))));
         state.getTombstones().forEach(tombstone -> isrs.addAll(tombstone.isrs()));
         isrs.addAll(state.getReplacedIsrs().keySet());
         return isrs;
