@@ -36,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(400)
 class SubstituteIT {
     private static final String TOPIC = "history";
+    private static final int HISTORY_VALUE_COUNT = 4_096;
     private static final int NOT_SAFE_EXIT_CODE = 3;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -123,7 +124,9 @@ class SubstituteIT {
     @Test
     void lostBrokerIsReplacedAfterTheGracePeriod() throws Exception {
         startCluster(createOptions().setProperty(node -> !node.isBroker(), "substitute.grace.period.ms", "5000"));
-        createTopicWithHistory();
+        // The replacement must lead alone after the other two have failed together.
+        clients.createTopic(new NewTopic(TOPIC, Map.of(0, List.of(1, 2, 3))).configs(Map.of("commit.rule", "all")));
+        appendValues(HISTORY_VALUE_COUNT);
         cluster.killNode(3);
         commands.waitForStatus(status -> status.getAsJsonArray("brokers")
                         .get(2)
@@ -179,7 +182,7 @@ class SubstituteIT {
     /** Stores 64 MiB, since each value is also the key. A substitute skips a backlog of that size. */
     private void createTopicWithHistory() throws Exception {
         createTopic(TOPIC);
-        appendValues(4_096);
+        appendValues(HISTORY_VALUE_COUNT);
     }
 
     private List<String> appendValues(int valueCount) throws Exception {
