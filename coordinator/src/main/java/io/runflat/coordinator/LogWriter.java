@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * changes no state: an entry takes effect when {@link LogReplayer} reads it, whatever its callback was told.
  */
 public final class LogWriter<C> {
-    public static final int MAX_CHANGE_BYTES = 4 << 20;
+    private static final int DEFAULT_MAX_CHANGE_BYTES = 4 << 20;
 
     private record Waiter(long writeCount, Runnable task) {}
 
@@ -44,17 +44,12 @@ public final class LogWriter<C> {
         changeListener = listener;
     }
 
-    /** Fails with {@link CoordinatorError#MESSAGE_TOO_LARGE} above {@link #MAX_CHANGE_BYTES}. */
+    /** Fails with {@link CoordinatorError#MESSAGE_TOO_LARGE} above 4 MiB. */
     public void writeChange(C change, Consumer<CoordinatorError> callback) {
-        writeChange(change, MAX_CHANGE_BYTES, callback);
+        writeChange(change, DEFAULT_MAX_CHANGE_BYTES, callback);
     }
 
-    /** For a change that the caller cannot undo, and whose size it has bounded. */
-    public void writeUnlimitedChange(C change, Consumer<CoordinatorError> callback) {
-        writeChange(change, Integer.MAX_VALUE, callback);
-    }
-
-    private void writeChange(C change, int maxBytes, Consumer<CoordinatorError> callback) {
+    public void writeChange(C change, int maxBytes, Consumer<CoordinatorError> callback) {
         int leaderEpoch = partition.getInfo().leaderEpoch();
         Change<C> entry = new Change<>(leaderEpoch, change);
         changeListener.accept(entry);

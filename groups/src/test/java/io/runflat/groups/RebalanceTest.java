@@ -9,7 +9,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.coordinator.CoordinatorError;
-import io.runflat.coordinator.LogWriter;
+import io.runflat.groups.log.LogEntry;
 import io.runflat.groups.model.GroupDescription;
 import io.runflat.groups.model.GroupState;
 import io.runflat.groups.model.ItemErrors;
@@ -269,8 +269,22 @@ class RebalanceTest {
     }
 
     @Test
+    void largeMembershipSurvivesASnapshotAndAFailover() {
+        cluster.moveCoordinator(cluster.addBroker(256 << 20));
+        first.metadata = new byte[8 << 20];
+        completeRebalance(first);
+        cluster.runForMs(100);
+        assertThat(cluster.log.startOffset).isPositive();
+
+        cluster.moveCoordinator(cluster.addBroker(256 << 20));
+
+        assertThat(first.sendHeartbeat()).isEqualTo(CoordinatorError.NONE);
+    }
+
+    @Test
     void rejectsOversizedMembership() {
-        first.metadata = new byte[LogWriter.MAX_CHANGE_BYTES];
+        cluster.moveCoordinator(cluster.addBroker(512 << 20));
+        first.metadata = new byte[LogEntry.Membership.MAX_BYTES];
         first.joinGroup();
         assertThat(first.syncGroup().error()).isEqualTo(CoordinatorError.MESSAGE_TOO_LARGE);
         assertThat(cluster.log.batches).isEmpty();

@@ -1,7 +1,6 @@
 package io.runflat.groups.consumer;
 
 import io.runflat.common.PartitionId;
-import io.runflat.coordinator.LogWriter;
 import io.runflat.groups.log.HeapEstimates;
 import io.runflat.groups.log.LogEntry.Membership;
 import io.runflat.groups.log.LogEntry.StoredMember;
@@ -86,7 +85,7 @@ public final class GroupConversions {
                 converted,
                 members.getRetentionStartMs(),
                 null);
-        return HeapEstimates.estimateMembership(membership) <= LogWriter.MAX_CHANGE_BYTES ? membership : null;
+        return HeapEstimates.estimateMembership(membership) <= Membership.MAX_BYTES ? membership : null;
     }
 
     /** Returns the first protocol of {@code profile} that every classic member supports. */

@@ -114,7 +114,8 @@ final class UpdateWriter {
                 builder.addMember(entry);
             }
         }
-        context.writer().writeUnlimitedChange(source.buildUpdate(builder), error -> {
+        // The change cannot be undone, so it has no limit. The limits of a request and of the metadata bound it.
+        context.writer().writeChange(source.buildUpdate(builder), Integer.MAX_VALUE, error -> {
             if (isClosed) {
                 return;
             }

@@ -47,6 +47,9 @@ public sealed interface LogEntry {
             long timestampMs,
             @Nullable Long generationStartMs)
             implements GroupChange {
+        /** The largest batch that replication carries for clients. */
+        public static final int MAX_BYTES = 64 << 20;
+
         /** The group has never become empty or given up a topic. */
         public static final long NO_TIMESTAMP = 0;
 

@@ -231,7 +231,7 @@ final class Rebalancer {
         }
         lastMembership = membership;
         GroupMemory.Reservation growth = context.memory().reserveBytes(Math.max(heapBytes - writtenBytes, 0));
-        context.writer().writeChange(membership, error -> {
+        context.writer().writeChange(membership, Membership.MAX_BYTES, error -> {
             growth.releaseBytes();
             if (error == CoordinatorError.NONE) {
                 writtenBytes = heapBytes;
