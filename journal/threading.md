@@ -17,6 +17,8 @@ message on each broker: two cores at 75,000 messages/s.
 
 The last was chosen, by reasoning. Its weakness is that one partition cannot use more than one core.
 
+Shards now [share threads and sockets](decisions/shard-cycle.md) until the load needs more.
+
 ## Consequences
 
 - Sockets live on the shard loops. Brokers publish their shard count, and a follower shard connects to the leader shard that

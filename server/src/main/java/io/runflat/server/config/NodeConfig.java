@@ -266,9 +266,9 @@ public final class NodeConfig {
         values.deriveDefault(Settings.QUEUED_MAX_REQUEST_BYTES, queueBytes);
         values.deriveDefault(Settings.QUEUED_MAX_RESPONSE_BYTES, queueBytes);
         values.deriveDefault(Settings.GROUP_MEMORY_BYTES, queueBytes);
-        // The disk threads and the kernel's network processing need half of the cores. But one shard on two cores,
-        // which
-        // uses the least CPU, has no capacity for a burst; see journal/latency-budget.md.
+        // The disk threads and the kernel's network processing need half of the cores. But one shard on two cores has
+        // no
+        // capacity for a burst; see journal/latency-budget.md.
         int coreCount = machine.coreCount();
         values.deriveDefault(
                 Settings.SHARD_COUNT,

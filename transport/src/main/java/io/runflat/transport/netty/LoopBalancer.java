@@ -19,10 +19,10 @@ final class LoopBalancer {
     private static final long LONG_CYCLE_NANOS = EventLoop.TASK_QUANTUM_NANOS;
 
     /** A thread is saturated if it spends this share of a split window in long cycles. */
-    private static final double SPLIT_UTILIZATION = 0.8;
+    private static final double SPLIT_UTILIZATION = 0.6;
 
     /** Of both threads together. One thread needs about a quarter less, since it has fewer wake-ups and sends. */
-    private static final double MERGE_UTILIZATION = 0.9;
+    private static final double MERGE_UTILIZATION = 0.75;
 
     /** The reporting thread must move the loops from {@code startIndex} up to {@code endIndex} to another thread. */
     record Move(int startIndex, int endIndex, int threadIndex) {}

@@ -19,7 +19,7 @@ class LoopBalancerTest {
 
     @Test
     void keepsALightLoadOnOneThread() {
-        Arrays.fill(loads, 0.08);
+        Arrays.fill(loads, 0.07);
         runForMs(5_000);
         assertThat(moveCount).isZero();
     }
