@@ -59,6 +59,19 @@ final class CongestionController {
     /** Far below this rate, a slow write is more likely noise or a stall than a cap, and the plateau is shorter. */
     private static final double RATE_OF_MAX_PLATEAU = 64e6;
 
+    /** A longer wait for the WAL looks like the pause of a volume at its cap. Shorter ones grow with the load. */
+    private static final long PAUSE_NANOS = 30_000_000;
+
+    /** Longer than the bursts that a capped volume admits. */
+    private static final double SUSTAINED_RATE_SECONDS = 2;
+
+    private static final double RECOVERY_DOUBLING_SECONDS = 0.5;
+
+    /** While the work adds less than this share of the allowed delay, the curve advances at a multiple of its speed. */
+    private static final double LOW_DELAY_SHARE = 0.33;
+
+    private static final double LOW_DELAY_SPEED = 3;
+
     /** One part of the delay. It only names the reason for a reduction. */
     private static final class DelayPart {
         final Reason reason;
@@ -76,6 +89,7 @@ final class CongestionController {
     }
 
     private final RateMeter usedRate;
+    private final RateMeter sustainedRate;
     private double averageDelayMs;
     /** The average delay while there is next to no background work. */
     private double baselineDelayMs;
@@ -85,16 +99,30 @@ final class CongestionController {
             new DelayPart(Reason.EVENT_LOOP_DELAY), new DelayPart(Reason.DISK_DELAY), new DelayPart(Reason.PEER_DELAY));
 
     private double congestedRate = Double.POSITIVE_INFINITY;
+    /** The sustained rate before the latest series of reductions, whose cause may have been a burst of live traffic. */
+    private double recoveryRate;
+
+    /** Whether the WAL has paused since the excess was last 0. */
+    private boolean hasPaused;
+
+    /** Whether the last reduction may have found a volume's cap. */
+    private boolean isCapped;
+
+    /** By how much the curve is ahead of the time since the last reduction. */
+    private double skippedSeconds;
+
     private long reductionNanos;
     private Reason reductionReason = Reason.DEMAND;
 
     CongestionController(long nowNanos) {
         this.usedRate = new RateMeter(nowNanos);
+        this.sustainedRate = new RateMeter(SUSTAINED_RATE_SECONDS, nowNanos);
         this.reductionNanos = nowNanos;
     }
 
     void recordWork(long cost, long nowNanos) {
         usedRate.addAmount(cost, nowNanos);
+        sustainedRate.addAmount(cost, nowNanos);
     }
 
     /** Returns whether so little background work runs that it cannot be the cause of a delay. */
@@ -123,6 +151,10 @@ final class CongestionController {
         double excessRatio = (delayMs - baselineDelayMs - allowedMs) / allowedMs;
         excessSeconds =
                 isIdle(nowNanos) ? 0 : Math.clamp(excessSeconds + excessRatio * weightSeconds, 0, MAX_EXCESS_SECONDS);
+        hasPaused = excessSeconds > 0 && (hasPaused || walWaitNanos >= PAUSE_NANOS);
+        if (!isCapped && reductionReason != Reason.PEER_DELAY && excessSeconds == 0 && delayMs - baselineDelayMs < LOW_DELAY_SHARE * allowedMs) {
+            skippedSeconds += (LOW_DELAY_SPEED - 1) * weightSeconds;
+        }
         parts.get(0).recordDelay(loopDelayMs, gain, excessSeconds > 0);
         parts.get(1).recordDelay(walDelayMs, gain, excessSeconds > 0);
         parts.get(2).recordDelay(peerDelayMs, gain, excessSeconds > 0);
@@ -143,6 +175,9 @@ final class CongestionController {
             double rate = Math.min(getLimit(nowNanos), usedRate.getRate(nowNanos) / REDUCED_SHARE);
             boolean isRepeated = elapsedSeconds < REPEATED_REDUCTION_SECONDS;
             congestedRate = Math.max(MIN_RATE, isRepeated ? REPEATED_REDUCTION_FACTOR * rate : rate);
+            recoveryRate = isRepeated ? recoveryRate : Math.min(rate, sustainedRate.getRate(nowNanos));
+            isCapped = reason == Reason.WRITE_BACKLOG || (reason == Reason.DISK_DELAY && hasPaused);
+            skippedSeconds = 0;
             reductionNanos = nowNanos;
             reductionReason = reason;
         }
@@ -157,15 +192,18 @@ final class CongestionController {
     }
 
     private double getCongestionLimit(long nowNanos) {
-        double plateauSeconds = reductionReason == Reason.EVENT_LOOP_DELAY || reductionReason == Reason.PEER_DELAY
-                ? MIN_PLATEAU_SECONDS
-                : Math.clamp(
+        double elapsedSeconds = (nowNanos - reductionNanos) / 1e9;
+        double doublingCount = Math.max(0, elapsedSeconds - REPEATED_REDUCTION_SECONDS) / RECOVERY_DOUBLING_SECONDS;
+        double rate = Math.max(congestedRate, Math.min(recoveryRate, congestedRate * StrictMath.pow(2, doublingCount)));
+        double plateauSeconds = isCapped
+                ? Math.clamp(
                         MAX_PLATEAU_SECONDS * congestedRate / RATE_OF_MAX_PLATEAU,
                         MIN_PLATEAU_SECONDS,
-                        MAX_PLATEAU_SECONDS);
-        double distance = (nowNanos - reductionNanos) / 1e9 / plateauSeconds - 1;
+                        MAX_PLATEAU_SECONDS)
+                : MIN_PLATEAU_SECONDS;
+        double distance = (elapsedSeconds + skippedSeconds) / plateauSeconds - 1;
         double share = PLATEAU_SHARE * StrictMath.pow(PLATEAU_SHARE / REDUCED_SHARE, distance * distance * distance);
-        return Math.max(MIN_RATE, congestedRate * share);
+        return Math.max(MIN_RATE, rate * share);
     }
 
     private double getDemandLimit(long nowNanos) {

@@ -181,6 +181,33 @@ final class BackgroundBudgetTest {
         }
     }
 
+    /** A wait of 60 ms also looks like the pause of a capped volume. */
+    @ParameterizedTest
+    @CsvSource({"15", "60"})
+    void replayReturnsToItsRateSoonAfterABurstOfAppends(long burstWaitMs) {
+        startAppends(100);
+        runWork(8_000, WorkClass.REPLAY);
+        walWaitNanos = burstWaitMs * MILLISECOND;
+        runWork(1_500, WorkClass.REPLAY);
+        assertThat(runWork(500, WorkClass.REPLAY)).isLessThan(UNLIMITED_MB_PER_SECOND / 8);
+        walWaitNanos = 0;
+        runWork(3_000, WorkClass.REPLAY);
+
+        assertThat(runWork(1_000, WorkClass.REPLAY)).isGreaterThan(UNLIMITED_MB_PER_SECOND * 2 / 3);
+    }
+
+    /** The compiler delays the event loop while the first reads run. */
+    @Test
+    void delayAtTheStartOfAReplayLimitsItOnlyBriefly() {
+        startAppends(100);
+        setLoopDelayMicros(4_000);
+        runWork(500, WorkClass.REPLAY);
+        setLoopDelayMicros(100);
+        runWork(2_000, WorkClass.REPLAY);
+
+        assertThat(runWork(1_000, WorkClass.REPLAY)).isGreaterThan(300);
+    }
+
     @Test
     void oneStallCausesOnlyOneReduction() {
         startAppends(100);
