@@ -33,6 +33,10 @@ final class RecordBuffer {
         return sizeBytes;
     }
 
+    int getCopiedBytes() {
+        return copiedBytes;
+    }
+
     void addBatches(ByteBuf source, int index, int length, BufferedRecords target) {
         // An unsent response keeps the whole of source allocated, also after the log has evicted it.
         if (length >= MIN_CHUNK_BYTES && length >= source.capacity() / 2) {

@@ -21,6 +21,9 @@ final class ShardReader {
     /** The most partitions that one task subscribes to, reads or releases. */
     static final int SLICE_PARTITION_COUNT = 512;
 
+    /** A task that has copied this much ends, so that a replay with small fetches delays live traffic only briefly. */
+    private static final int SLICE_COPIED_BYTES = 256 * 1024;
+
     private static final long NOT_NOTIFIED = Long.MIN_VALUE;
 
     private final Shard shard;
@@ -133,8 +136,9 @@ final class ShardReader {
                 readyTimeNanos = NOT_NOTIFIED;
             }
         }
+        int sliceEndBytes = fetch.getBuffer().getCopiedBytes() + SLICE_COPIED_BYTES;
         for (int count = 0; unreadCount > 0 && !closed && fetch.needsMorePartitions(); count++, unreadCount--) {
-            if (count == SLICE_PARTITION_COUNT) {
+            if (count == SLICE_PARTITION_COUNT || fetch.getBuffer().getCopiedBytes() >= sliceEndBytes) {
                 return false;
             }
             Subscription subscription = readyQueue.remove();

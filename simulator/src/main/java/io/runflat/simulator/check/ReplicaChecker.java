@@ -2,6 +2,8 @@ package io.runflat.simulator.check;
 
 import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
+import io.runflat.common.CodeProbes;
+import io.runflat.common.EventLoop;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
@@ -150,6 +152,7 @@ public final class ReplicaChecker {
         private final Partition partition;
         private final CommittedLog log;
         private long readOffset;
+        private int checkedEpoch = -1;
 
         Observer(SimulatedBroker broker, Partition partition) {
             this.broker = broker;
@@ -173,6 +176,10 @@ public final class ReplicaChecker {
                     String.valueOf(partition.findLostRange(partition.getLogStartOffset())),
                     partition.getId());
             checkNoSuccessorExists();
+            if (partition.isEpochMarkerCommitted() && partition.getInfo().leaderEpoch() > checkedEpoch) {
+                checkedEpoch = partition.getInfo().leaderEpoch();
+                cluster.getBrokers().forEach(this::checkReplacedLeader);
+            }
             log.raiseEndOffset(partition.getHighWatermark());
             log.recordStartOffset(partition.getLogStartOffset());
             checkElectionPremises(partition.getId());
@@ -193,6 +200,30 @@ public final class ReplicaChecker {
                     .mapToLong(absent -> absent.range().endOffset())
                     .max()
                     .orElse(0);
+        }
+
+        /** Acts like a Fetch that reaches an earlier leader on {@code other} at the time of this leader's first commit. */
+        private void checkReplacedLeader(SimulatedBroker other) {
+            Partition replica = other.findPartition(partition.getId());
+            Shards shards = other.findShards();
+            if (replica == null
+                    || shards == null
+                    || !replica.isEpochMarkerCommitted()
+                    || replica.getInfo().leaderEpoch() >= partition.getInfo().leaderEpoch()) {
+                return;
+            }
+            CodeProbes.recordHit("check.commit_beside_replaced_leader");
+            EventLoop loop = shards.getShard(partition.getId()).getLoop();
+            long commitNanos = loop.getClock().getMonotonicNanos();
+            int leaderEpoch = checkedEpoch;
+            loop.execute(() -> checkPromise(
+                    !replica.isEpochMarkerCommitted()
+                            || replica.getInfo().leaderEpoch() >= leaderEpoch
+                            || !replica.confirmHighWatermarkAt(commitNanos),
+                    "P2: %s confirms its high watermark of %s after epoch %d has committed",
+                    other,
+                    partition.getId(),
+                    leaderEpoch));
         }
 
         private void checkNoSuccessorExists() {

@@ -1,5 +1,6 @@
 package io.runflat.simulator.fault;
 
+import io.runflat.common.CodeProbes;
 import io.runflat.common.Endpoint;
 import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.SimulatedBroker;
@@ -95,7 +96,17 @@ final class NetworkFaults {
         timer.runAtEndOfFaults(network::clearSlowdowns);
     }
 
+    /** In one of three cases, a firewall then rejects a broker, which is fenced and replaced during its leases. */
     void resetConnections() {
+        if (random.nextInt(3) == 0) {
+            List<Endpoint> broker = List.of(Randomness.pickElement(random, brokers).getEndpoint());
+            LOG.info("Refusing connections between {} and the other nodes", broker);
+            CodeProbes.recordHit("fault.broker_behind_firewall");
+            forEachLink(broker, endpoints, true, network::refuseNewConnections);
+            resetConnections(broker.getFirst(), 1);
+            timer.scheduleEnd(() -> forEachLink(broker, endpoints, true, network::unblockLink));
+            return;
+        }
         resetConnections(Randomness.pickElement(random, endpoints), random.nextBoolean() ? 1 : 0.3);
     }
 

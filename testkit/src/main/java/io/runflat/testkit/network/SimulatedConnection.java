@@ -220,7 +220,9 @@ final class SimulatedConnection implements Connection {
         if (closed && !network.isReachable(remoteEndpoint, transport.getEndpoint())) {
             return;
         }
-        SimulatedTransport remote = network.findRunningTransport(remoteEndpoint);
+        SimulatedTransport remote = network.refusesConnections(transport.getEndpoint(), remoteEndpoint)
+                ? null
+                : network.findRunningTransport(remoteEndpoint);
         SimulatedTransport.Service service = remote == null ? null : remote.findService(serviceName);
         if (remote == null || service == null) {
             CloseCause cause = remote == null ? CloseCause.REFUSED : CloseCause.RESET;

@@ -32,6 +32,7 @@ public final class SimulatedNetwork {
     private final Map<Endpoint, SimulatedTransport> transports = new HashMap<>();
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Set<Link> linksWithoutNewConnections = new HashSet<>();
+    private final Set<Link> refusingLinks = new HashSet<>();
     private final Map<Link, Integer> maxMessageSizes = new HashMap<>();
     private final Set<SimulatedConnection> blockedSenders = new LinkedHashSet<>();
     private long minDelayNanos = 50_000;
@@ -113,13 +114,20 @@ public final class SimulatedNetwork {
         linksWithoutNewConnections.add(new Link(source, destination));
     }
 
+    /** Like a firewall that rejects: until the link is unblocked, {@code destination} seems to have no process. */
+    public void refuseNewConnections(Endpoint source, Endpoint destination) {
+        refusingLinks.add(new Link(source, destination));
+    }
+
     public void unblockLink(Endpoint source, Endpoint destination) {
+        refusingLinks.remove(new Link(source, destination));
         blockedLinks.remove(new Link(source, destination));
         resumeBlockedSenders();
     }
 
     public void unblockAllLinks() {
         blockedLinks.clear();
+        refusingLinks.clear();
         maxMessageSizes.clear();
         linksWithoutNewConnections.clear();
         resumeBlockedSenders();
@@ -146,6 +154,10 @@ public final class SimulatedNetwork {
 
     boolean canConnect(Endpoint source, Endpoint destination) {
         return !linksWithoutNewConnections.contains(new Link(source, destination));
+    }
+
+    boolean refusesConnections(Endpoint source, Endpoint destination) {
+        return refusingLinks.contains(new Link(source, destination));
     }
 
     boolean canDeliver(Endpoint source, Endpoint destination, int sizeBytes) {
