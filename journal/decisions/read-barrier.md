@@ -30,6 +30,9 @@ response has the true high watermark. If they are older, or on a follower, the F
   the previous epoch, or the leader before that one may still have its lease. So the move of a partition without records in that epoch waits.
 - Like the read lease, it relies on monotonic clocks that run during a pause. Offset queries and group coordinators keep the proof from after the request, which needs no clock.
 
+The simulator could not replace a leader during its leases, so it got a firewall that rejects a running broker, and a check at each successor's first commit. A lease of 300 ms fails that check in 2
+of 60 seeds. Removing the wait fails none of 90, presumably because simulated failovers take longer than 30 ms; `HighWatermarkLeaseTest` covers that.
+
 **Cost.** A failover takes 34 ms longer. With round trips above 30 ms, a tail Fetch still waits for the difference.
 
 ## One barrier

@@ -3,8 +3,8 @@ package io.runflat.simulator.check;
 import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.common.CodeProbes;
-import io.runflat.common.EventLoop;
 import io.runflat.common.DirectoryId;
+import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
@@ -202,7 +202,9 @@ public final class ReplicaChecker {
                     .orElse(0);
         }
 
-        /** Acts like a Fetch that reaches an earlier leader on {@code other} at the time of this leader's first commit. */
+        /**
+         * Acts like a Fetch that reaches an earlier leader on {@code other} at the time of this leader's first commit.
+         */
         private void checkReplacedLeader(SimulatedBroker other) {
             Partition replica = other.findPartition(partition.getId());
             Shards shards = other.findShards();

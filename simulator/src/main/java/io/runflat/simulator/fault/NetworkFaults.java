@@ -99,7 +99,8 @@ final class NetworkFaults {
     /** In one of three cases, a firewall then rejects a broker, which is fenced and replaced during its leases. */
     void resetConnections() {
         if (random.nextInt(3) == 0) {
-            List<Endpoint> broker = List.of(Randomness.pickElement(random, brokers).getEndpoint());
+            List<Endpoint> broker =
+                    List.of(Randomness.pickElement(random, brokers).getEndpoint());
             LOG.info("Refusing connections between {} and the other nodes", broker);
             CodeProbes.recordHit("fault.broker_behind_firewall");
             forEachLink(broker, endpoints, true, network::refuseNewConnections);

@@ -152,7 +152,10 @@ final class CongestionController {
         excessSeconds =
                 isIdle(nowNanos) ? 0 : Math.clamp(excessSeconds + excessRatio * weightSeconds, 0, MAX_EXCESS_SECONDS);
         hasPaused = excessSeconds > 0 && (hasPaused || walWaitNanos >= PAUSE_NANOS);
-        if (!isCapped && reductionReason != Reason.PEER_DELAY && excessSeconds == 0 && delayMs - baselineDelayMs < LOW_DELAY_SHARE * allowedMs) {
+        if (!isCapped
+                && reductionReason != Reason.PEER_DELAY
+                && excessSeconds == 0
+                && delayMs - baselineDelayMs < LOW_DELAY_SHARE * allowedMs) {
             skippedSeconds += (LOW_DELAY_SPEED - 1) * weightSeconds;
         }
         parts.get(0).recordDelay(loopDelayMs, gain, excessSeconds > 0);
