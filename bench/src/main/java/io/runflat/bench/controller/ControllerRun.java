@@ -97,11 +97,11 @@ final class ControllerRun {
         long ledCount = sumPartitions(fleet.getImage(), isLed);
         long startNs = System.nanoTime();
         fleet.crashBroker(brokerId);
-        fleet.waitForImage("new leaders", image -> sumPartitions(image, isLed) == 0);
+        fleet.waitForImage("the fencing", image -> sumPartitions(image, isLed) == 0);
+        ClusterImage fenced = fleet.getImage();
+        fleet.runOnAllBrokers("The elections", broker -> new PartitionRecovery(broker, fenced).sendReplies());
+        fleet.waitForImage("new leaders", image -> sumPartitions(image, partition -> partition.recovering() ? 1 : 0) == 0);
         printDuration("Move the " + ledCount + " leaderships of a crashed broker", startNs);
-        if (sumPartitions(fleet.getImage(), partition -> partition.leader() == PartitionInfo.NO_BROKER ? 1 : 0) > 0) {
-            throw new CommandException("A partition has no leader after the crash of broker " + brokerId);
-        }
     }
 
     /**

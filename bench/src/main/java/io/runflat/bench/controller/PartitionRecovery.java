@@ -19,25 +19,32 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 
-/** The requests by which one restarted broker advances its partitions from their state in {@code image}. */
+/** The requests by which one broker advances its partitions from their state in {@code image}. */
 record PartitionRecovery(EmulatedBroker broker, ClusterImage image) {
     private static final int PARTITIONS_PER_REQUEST = 2_000;
     private static final long LOG_END_OFFSET = 1_000_000;
 
-    /** Reports to recovery elections and proposes full ISRs. The caller repeats this with a newer image. */
+    /** Reports to elections and proposes full ISRs. The caller repeats this with a newer image. */
     CompletableFuture<Void> sendRequests() {
-        List<ReportPositionsRequest.Reply> replies = new ArrayList<>();
         List<Proposal> proposals = new ArrayList<>();
         forEachPartition((partitionId, partition) -> {
-            if (partition.recovering() && partition.replicas().contains(broker.getId())) {
-                replies.add(createReply(partitionId, partition));
-            } else if (partition.leader() == broker.getId() && !hasFullIsr(partition)) {
+            if (partition.leader() == broker.getId() && !hasFullIsr(partition)) {
                 proposals.add(createProposal(partitionId, partition));
             }
         });
         return CompletableFuture.allOf(
-                sendInParts(replies, part -> new ReportPositionsRequest(broker.getId(), broker.getEpoch(), part)),
+                sendReplies(),
                 sendInParts(proposals, part -> new AlterPartitionsRequest(broker.getId(), broker.getEpoch(), part)));
+    }
+
+    CompletableFuture<Void> sendReplies() {
+        List<ReportPositionsRequest.Reply> replies = new ArrayList<>();
+        forEachPartition((partitionId, partition) -> {
+            if (partition.recovering() && partition.replicas().contains(broker.getId())) {
+                replies.add(createReply(partitionId, partition));
+            }
+        });
+        return sendInParts(replies, part -> new ReportPositionsRequest(broker.getId(), broker.getEpoch(), part));
     }
 
     static boolean hasFullIsr(PartitionInfo partition) {
