@@ -100,7 +100,8 @@ final class ControllerRun {
         fleet.waitForImage("the fencing", image -> sumPartitions(image, isLed) == 0);
         ClusterImage fenced = fleet.getImage();
         fleet.runOnAllBrokers("The elections", broker -> new PartitionRecovery(broker, fenced).sendReplies());
-        fleet.waitForImage("new leaders", image -> sumPartitions(image, partition -> partition.recovering() ? 1 : 0) == 0);
+        fleet.waitForImage(
+                "new leaders", image -> sumPartitions(image, partition -> partition.recovering() ? 1 : 0) == 0);
         printDuration("Move the " + ledCount + " leaderships of a crashed broker", startNs);
     }
 
