@@ -46,12 +46,29 @@ without the JIT compilers. Other work shared the machine, and the generator used
 The send interval no longer saves CPU. It stays for slow followers, because [a fleet is short of packets](../latency-budget.md#what-a-redesign-can-gain); that case was not measured again.
 The commit interval trades 2.6 µs and twice the disk operations for 0.8 ms, and is unchanged. The multiplexer was not timed alone.
 
+| Run 3: `linger.ms=0`, 5,000/s, one group | CPU µs | Of the WAL | p50 ms | p99 ms |
+|---|---|---|---|---|
+| **Commits 1 ms apart** | 249 | 44 | 2.9 | 8.8 |
+| 0.5 ms apart | 280 | 66 | 1.9 | 9.0 |
+| At once | 294 | 71 | 1.4 | 7.1 |
+
+So the commit interval alone misses the target median of 2 ms. It stays, because a volume of 3,000 IOPS takes 1,400 synced commits per second and pauses for 50 to 100 ms above that.
+
+| Run 4: 120,000/s, one group, tmpfs | CPU µs | Of the shards | p50 ms | p99 ms |
+|---|---|---|---|---|
+| Always one thread, which was 59% busy | 20.7 | 14.7 | 9.3 | 23 |
+| Splitting at 80% and merging below 0.9 cores | 21.9 | 14.9 | 9.7 | 29 |
+| Always two threads | 24.6 | 18.4 | 10.2 | 29 |
+
+Those thresholds became 60% and 0.75 cores after one of three runs at 75,000/s with three groups had a p99 of 43 ms and the lowest CPU time. A saturated thread is only the suspected cause.
+With six shards that were forced to split and merge continually, a run with two kills and a pause had no violation.
+
 | Shards on 2 cores; one run each, under a profiler | CPU µs | Of the shards | Context switches |
 |---|---|---|---|
 | 2 | 75 | 57 | 0.62 |
 | 16 | 88 | 70 | 0.72 |
 
-Sixteen shards cost 17% more. The rest is a task and a message per shard and request.
+Sixteen shards cost 17% more. The rest is a task and a message per shard and request. Capacity from 2 to 8 cores with replication was not measured.
 
 ## Roofline
 
