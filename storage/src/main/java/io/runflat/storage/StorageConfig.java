@@ -241,6 +241,11 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
         return new StorageConfig(newMemory, wal, segments, sharing, timing, scrub);
     }
 
+    public StorageConfig withMaxWalFileCount(int fileCount) {
+        Wal newWal = new Wal(wal.fileBytes, wal.normalFileCount, fileCount, wal.maxFrameBytes, wal.minCommitIntervalNanos);
+        return new StorageConfig(memory, newWal, segments, sharing, timing, scrub);
+    }
+
     public StorageConfig withSharing(Sharing newSharing) {
         return new StorageConfig(memory, wal, segments, newSharing, timing, scrub);
     }

@@ -37,6 +37,7 @@ final class CrashModelTest {
                         "storage.range_replaced",
                         "storage.segment_copied",
                         "storage.skip",
+                        "storage.sparse_wal_file",
                         "storage.shared_file_deleted",
                         "storage.shared_file_read",
                         "storage.incomplete_entry_dropped",
@@ -82,6 +83,7 @@ final class CrashModelTest {
                     storage.fileSystem.getFaults().crashAfterOperations(random.nextInt(900));
                 }
                 applyOperations(!closesCleanly && random.nextInt(3) == 0);
+                logs.forEach(ModelledLog::observeStartOffset);
                 long sequence = storage.directory.getDurableSequence();
                 storage.fileSystem.setFull(false);
                 if (closesCleanly) {
@@ -94,6 +96,7 @@ final class CrashModelTest {
                 storage.shardCount = random.nextInt(1, 4);
                 storage.config = StorageConfig.createTiny()
                         .withMemoryBudget(random.nextInt(64, 192) * 1024L)
+                        .withMaxWalFileCount(random.nextBoolean() ? 8 : 16)
                         .withScrub(new StorageConfig.Scrub(1 << 20, 500))
                         .withSharing(new StorageConfig.Sharing(
                                 random.nextInt(61, 1_000),

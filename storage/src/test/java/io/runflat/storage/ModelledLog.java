@@ -93,12 +93,20 @@ final class ModelledLog {
         }
     }
 
+    /** Retention may have raised it since the last operation. */
+    void observeStartOffset() {
+        PartitionLog log = storage.findLog(partitionIndex);
+        if (log != null) {
+            highestStartOffset = Math.max(highestStartOffset, log.getStartOffset());
+        }
+    }
+
     /** Drops the states that precede what the log has reported durable. */
     void observeDurablePosition() {
         PartitionLog log = storage.findLog(partitionIndex);
         if (log != null) {
             LogPosition durable = SimulatedStorage.getDurablePosition(log);
-            highestStartOffset = Math.max(highestStartOffset, log.getStartOffset());
+            observeStartOffset();
             assertThat(log.getEndPosition()).isEqualTo(states.getLast().getEndPosition());
             assertThat(states.getLast().containsPosition(durable))
                     .as("durable position %s is in the log", durable)

@@ -93,6 +93,23 @@ final class ResourceUsageTest {
     }
 
     @Test
+    void walGrowsWithoutZerosDuringASlowCheckpoint() {
+        storage.config = storage.config.withMemoryBudget(8 << 20).withMaxWalFileCount(32);
+        StorageConfig.Wal wal = storage.config.wal();
+        PartitionLog log = storage.startDirectory().createLog(0);
+        storage.appendCommittedBatches(log, 50, 900);
+        storage.scheduler.runUntil(() -> storage.listFiles(".wal").size() >= wal.normalFileCount(), 10_000);
+        int initialFileCount = storage.listFiles(".wal").size();
+        AtomicInteger writeCount = countOperations(Operation.WRITE, "next.tmp");
+        storage.backgroundLoop.setLatencyNanos(50_000_000, 50_000_000);
+        storage.appendCommittedBatches(log, 1_000, 900);
+
+        int addedFileCount = storage.listFiles(".wal").size() - initialFileCount;
+        assertThat(addedFileCount).isGreaterThan(4);
+        assertThat(writeCount.get()).isEqualTo(2 * addedFileCount);
+    }
+
+    @Test
     void pacedCheckpointsDoNotSlowTheWalOfAFastDisk() {
         storage.config = storage.config.withMemoryBudget(8 << 20);
         storage.startDirectory();

@@ -147,6 +147,7 @@ public record SimulationConfig(
         StorageConfig.Timing timing = tiny.timing();
         return tiny.withMemoryBudget(tiny.memory().budgetBytes()
                         << (memoryPressure || scenario == Scenario.SLOW_DISK_FAULTS ? 0 : random.nextInt(3)))
+                .withMaxWalFileCount(tiny.wal().maxFileCount() << random.nextInt(2))
                 .withScrub(new StorageConfig.Scrub(
                         Randomness.drawLogUniform(random, 1 << 20, 1 << 24),
                         Randomness.drawLogUniform(random, 500, 5_000)))

@@ -1,5 +1,7 @@
 package io.runflat.storage.wal;
 
+import java.util.Set;
+import java.util.HashSet;
 import io.runflat.storage.StorageConfig;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -19,6 +21,10 @@ public final class WalFilePool {
     private final Deque<WalFile> liveFiles;
     private final Deque<WalFile> freeFiles;
     private final Deque<WalFile> spareSharedFiles;
+
+    /** The recycled files that this process has created without zeros, until their first use. */
+    private final Set<WalFile> sparseFiles = new HashSet<>();
+
     private Runnable onFileTaken = () -> {};
     private @Nullable Runnable waitingWriter;
     private int nextIndex;
@@ -142,8 +148,22 @@ public final class WalFilePool {
 
     /** The spare files grow with the live ones, so an idle directory stays small and a busy one gets ahead. */
     synchronized boolean needsNewFile() {
-        boolean mayGrow = getFileCount() < normalFileCount || freeFiles.size() < MIN_SPARE_FILE_COUNT;
+        boolean mayGrow = !hasNormalSize() || freeFiles.size() < MIN_SPARE_FILE_COUNT;
         return mayGrow && getFileCount() < maxFileCount && freeFiles.size() < getSpareTargetCount();
+    }
+
+    /** From then on, the WAL grows only while a checkpoint is late. */
+    synchronized boolean hasNormalSize() {
+        return getFileCount() >= normalFileCount;
+    }
+
+    synchronized void markSparse(WalFile file) {
+        sparseFiles.add(file);
+    }
+
+    /** Called when the writer has taken {@code file}. Returns whether its writes allocate space. */
+    synchronized boolean removeSparseMark(WalFile file) {
+        return sparseFiles.remove(file) || file.shared();
     }
 
     /** Returns whether new files must come faster than they have. */

@@ -1,5 +1,7 @@
 package io.runflat.storage.wal;
 
+import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
+import io.runflat.common.CodeProbes;
 import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem.OpenMode;
@@ -13,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Zero-fills new WAL files ahead of the writer, because a synced write to an unwritten extent also commits the file
- * system's journal. Owned by the background loop.
+ * system's journal. Beyond the WAL's normal size the disk is already behind, and zeros would delay the
+ * checkpoint further. Such a file is sparse, and its first use fills it. Owned by the background loop.
  */
 public final class WalFilePreparer {
     /** 125 MB/s. When the writer is about to run out, a whole file is written at once, ahead of any flush. */
@@ -58,9 +61,17 @@ public final class WalFilePreparer {
 
     private void continueFile(int position) throws IOException {
         int fileBytes = context.config().wal().fileBytes();
-        int length = pool.isRunningOut() ? fileBytes - position : Math.min(zeros.capacity(), fileBytes - position);
+        // A nearly full disk needs files whose writes allocate nothing.
+        boolean isSparse = position == 0 && pool.hasNormalSize() && context.status().hasSpareSpace();
+        int length = isSparse || pool.isRunningOut() ? fileBytes - position : Math.min(zeros.capacity(), fileBytes - position);
         try {
-            writeZeros(position, length, position + length == fileBytes);
+            if (isSparse) {
+                CodeProbes.recordHit("storage.sparse_wal_file");
+                writeZeros(0, BLOCK_SIZE, false);
+                writeZeros(fileBytes - BLOCK_SIZE, BLOCK_SIZE, true);
+            } else {
+                writeZeros(position, length, position + length == fileBytes);
+            }
             if (position + length < fileBytes) {
                 long delayNanos = length * (pool.isFarBelowSpareTarget() ? FAST_NANOS_PER_BYTE : SLOW_NANOS_PER_BYTE);
                 context.background().submitTask(delayNanos, () -> continueFile(position + length));
@@ -69,6 +80,9 @@ public final class WalFilePreparer {
             WalFile file = new WalFile(pool.allocateIndex(), fileBytes, false);
             context.fileSystem().renameFile(temporaryPath, context.path().resolve(file.getRelativePath()));
             unpublishedFile = file;
+            if (isSparse) {
+                pool.markSparse(file);
+            }
         } catch (DiskFullException e) {
             running = false;
             context.fileSystem().deleteIfExists(temporaryPath);

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WalWriter {
     /** A commit into a sparse file also commits the file system's journal, which multiplies its disk operations. */
-    private static final int SHARED_INTERVAL_FACTOR = 4;
+    private static final int SPARSE_INTERVAL_FACTOR = 4;
 
     /**
      * Under the rate limit, a frame has the bytes of one such interval, and the next commit follows at most this much
@@ -51,6 +51,7 @@ public final class WalWriter {
     private final AtomicBoolean active = new AtomicBoolean(true);
 
     private @Nullable FileHandle openFile;
+    private boolean fileSparse;
     private long largeBatchBytesInFile;
     /** The size of the current frame that the rate limit allows, or 0 if the limit does not apply. */
     private long limitedFrameBytes;
@@ -72,6 +73,7 @@ public final class WalWriter {
         this.files = files;
         this.salt = salt;
         this.cursor = cursor;
+        this.fileSparse = cursor.file().shared();
         this.durableMetadataVersion = metadataVersion;
         this.requestedMetadataVersion = new AtomicLong(metadataVersion);
         this.rateLimit = new WalRateLimit(
@@ -187,6 +189,7 @@ public final class WalWriter {
                 return null;
             }
             cursor = new WalCursor(next, 0, cursor.sequence());
+            fileSparse = files.removeSparseMark(next);
             largeBatchBytesInFile = 0;
         }
         if (openFile == null) {
@@ -265,8 +268,8 @@ public final class WalWriter {
     }
 
     private int getIntervalFactor() {
-        if (cursor.file().shared()) {
-            return SHARED_INTERVAL_FACTOR;
+        if (fileSparse) {
+            return SPARSE_INTERVAL_FACTOR;
         }
         return builder.countCompletedEntries() >= CONCURRENT_ENTRY_COUNT ? CONCURRENT_INTERVAL_FACTOR : 1;
     }
