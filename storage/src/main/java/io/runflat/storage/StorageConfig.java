@@ -242,7 +242,8 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
     }
 
     public StorageConfig withMaxWalFileCount(int fileCount) {
-        Wal newWal = new Wal(wal.fileBytes, wal.normalFileCount, fileCount, wal.maxFrameBytes, wal.minCommitIntervalNanos);
+        Wal newWal =
+                new Wal(wal.fileBytes, wal.normalFileCount, fileCount, wal.maxFrameBytes, wal.minCommitIntervalNanos);
         return new StorageConfig(memory, newWal, segments, sharing, timing, scrub);
     }
 

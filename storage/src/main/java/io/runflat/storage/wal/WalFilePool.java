@@ -1,11 +1,11 @@
 package io.runflat.storage.wal;
 
-import java.util.Set;
-import java.util.HashSet;
 import io.runflat.storage.StorageConfig;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

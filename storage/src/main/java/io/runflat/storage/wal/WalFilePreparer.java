@@ -1,6 +1,7 @@
 package io.runflat.storage.wal;
 
 import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
+
 import io.runflat.common.CodeProbes;
 import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileHandle;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Zero-fills new WAL files ahead of the writer, because a synced write to an unwritten extent also commits the file
- * system's journal. Beyond the WAL's normal size the disk is already behind, and zeros would delay the
- * checkpoint further. Such a file is sparse, and its first use fills it. Owned by the background loop.
+ * system's journal. Beyond the WAL's normal size the disk is already behind, and zeros would delay the checkpoint
+ * further. Such a file is sparse, and its first use fills it. Owned by the background loop.
  */
 public final class WalFilePreparer {
     /** 125 MB/s. When the writer is about to run out, a whole file is written at once, ahead of any flush. */
@@ -62,8 +63,11 @@ public final class WalFilePreparer {
     private void continueFile(int position) throws IOException {
         int fileBytes = context.config().wal().fileBytes();
         // A nearly full disk needs files whose writes allocate nothing.
-        boolean isSparse = position == 0 && pool.hasNormalSize() && context.status().hasSpareSpace();
-        int length = isSparse || pool.isRunningOut() ? fileBytes - position : Math.min(zeros.capacity(), fileBytes - position);
+        boolean isSparse =
+                position == 0 && pool.hasNormalSize() && context.status().hasSpareSpace();
+        int length = isSparse || pool.isRunningOut()
+                ? fileBytes - position
+                : Math.min(zeros.capacity(), fileBytes - position);
         try {
             if (isSparse) {
                 CodeProbes.recordHit("storage.sparse_wal_file");
