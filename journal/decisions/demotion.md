@@ -19,7 +19,7 @@ Quorum commit removes the reason for most of it. A slow follower delays no commi
 | Tokens alone handle load | A broker with twice the median traffic is exempt from `slow_network` | With tokens alone, each bulk load costs a demotion, and then a real fault waits up to 10 minutes. Probes cannot tell the two apart |
 | One token at least | Two | With one, any demotion leaves a cluster of up to 19 brokers without protection for 10 minutes |
 | 125% of the preferred leader count | No count | With every partition on 1:2:3, the followers prefer none, and nothing would move in an idle cluster |
-| 70% event loop load | 80% of the process's cores, including the estimated cost of the moves | Shards share threads until they are busy, so a loop's load says nothing about spare capacity |
+| 70% event loop load | 85% of the process's cores, including the estimated cost of the moves | Shards share threads until they are busy, so a loop's load says nothing about spare capacity |
 | 60 s to recover | 20 s, doubling | As before. The tokens already bound the rate |
 
 The exemption has a floor of 10 MB/s. Without it, a lossy broker that leads the only busy partition would never be demoted. Below the floor, a saturated slow link is demoted, at most twice in 10 minutes.

@@ -33,7 +33,7 @@ final class ImpairmentControl {
     private static final int BROKERS_PER_UNREACHABLE_BROKER = 3;
 
     /** Lets the receivers report the load of one round of handovers before the next. */
-    private static final long HANDOVER_INTERVAL_MS = 4_000;
+    private static final long HANDOVER_INTERVAL_MS = 2_000;
 
     interface Writer {
         void writeImpairment(BrokerInfo broker, @Nullable Impairment impairment);
@@ -98,12 +98,20 @@ final class ImpairmentControl {
         if (hasDemoted || handoverAgeMs >= HANDOVER_INTERVAL_MS) {
             handoverAgeMs = 0;
             LeaderReceivers receivers = new LeaderReceivers(reports, state.getPartitionCount());
-            listUnfencedBrokers().stream()
-                    .filter(BrokerInfo::isSlow)
-                    .forEach(broker -> partitions.handOverLeaderships(
+            for (BrokerInfo broker : listUnfencedBrokers()) {
+                if (broker.isSlow()) {
+                    int retainedCount = partitions.handOverLeaderships(
                             broker.id(),
-                            candidateIds -> receivers.selectReceiver(
-                                    candidateIds, id -> delays.isMuchFaster(id, broker.id()))));
+                            candidateIds ->
+                                    receivers.selectReceiver(candidateIds, id -> delays.isMuchFaster(id, broker.id())));
+                    if (hasDemoted && retainedCount > 0) {
+                        LOG.warn(
+                                "Slow broker {} still leads {} partitions, which have no faster ISR member with spare CPU",
+                                broker.id(),
+                                retainedCount);
+                    }
+                }
+            }
         }
     }
 

@@ -10,7 +10,7 @@ import java.util.function.IntPredicate;
 
 /** Distributes one round of handovers by the CPU load that the receivers will have after it. */
 final class LeaderReceivers {
-    private static final double MAX_CPU_PERCENT = 80;
+    private static final double MAX_CPU_PERCENT = 85;
 
     /** Spreads the leaderships of an idle cluster evenly. */
     private static final double MIN_LEADERSHIP_PERCENT = 1e-6;

@@ -235,21 +235,30 @@ public final class PartitionControl {
 
     /**
      * Offers each leadership of the broker to the other ISR members that could lead. {@code selectReceiver} returns one
-     * of them, or {@code NO_BROKER} to leave the partition where it is.
+     * of them, or {@code NO_BROKER} to leave the partition where it is. Returns how many it has left.
      */
-    public void handOverLeaderships(int brokerId, ToIntFunction<List<Integer>> selectReceiver) {
-        state.getPartitionIndex()
+    public int handOverLeaderships(int brokerId, ToIntFunction<List<Integer>> selectReceiver) {
+        int retainedCount = 0;
+        for (PartitionId partitionId : state.getPartitionIndex()
                 .createSelection()
                 .addReplicasOf(Set.of(brokerId))
-                .forEach((partitionId, partition) -> {
-                    if (partition.leader() == brokerId && partition.handoverTarget() == NO_BROKER) {
-                        PartitionChange change = new PartitionChange(partition);
-                        change.setHandoverTarget(selectReceiver.applyAsInt(change.getLeaderPreference().stream()
-                                .filter(id -> id != brokerId && policy.canReceiveLeadership(change, id))
-                                .toList()));
-                        writeChange(partitionId, change);
-                    }
-                });
+                .streamIds()
+                .toList()) {
+            PartitionInfo partition = state.findPartition(partitionId);
+            if (partition != null && partition.leader() == brokerId && partition.handoverTarget() == NO_BROKER) {
+                PartitionChange change = new PartitionChange(partition);
+                int receiverId = selectReceiver.applyAsInt(change.getLeaderPreference().stream()
+                        .filter(id -> id != brokerId && policy.canReceiveLeadership(change, id))
+                        .toList());
+                if (receiverId == NO_BROKER) {
+                    retainedCount++;
+                } else {
+                    change.setHandoverTarget(receiverId);
+                    writeChange(partitionId, change);
+                }
+            }
+        }
+        return retainedCount;
     }
 
     /**

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LeaderReceiversTest {
     /** The loads add up to 192% or to 0, so each of the 96 partitions adds 1% to its leader, or nothing. */
     @ParameterizedTest
-    @CsvSource({"0, 0, 0, 16, 16", "92, 56, 44, 10, 22", "47, 70, 75, 10, 5", "22, 80, 90, 0, 0"})
+    @CsvSource({"0, 0, 0, 16, 16", "92, 56, 44, 10, 22", "37, 75, 80, 10, 5", "17, 85, 90, 0, 0"})
     void balancesThirtyTwoLeadershipsUpToTheCpuLimit(
             int slowPercent, int firstPercent, int secondPercent, int expectedFirstCount, int expectedSecondCount) {
         LeaderReceivers receivers = new LeaderReceivers(
