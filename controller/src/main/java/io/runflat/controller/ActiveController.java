@@ -9,6 +9,7 @@ import io.runflat.control.ordering.ResourceAccess;
 import io.runflat.control.protocol.AllocateProducerIdsRequest;
 import io.runflat.control.protocol.AlterBrokerConfigsRequest;
 import io.runflat.control.protocol.AlterCredentialsRequest;
+import io.runflat.control.protocol.AlterGroupConfigsRequest;
 import io.runflat.control.protocol.AlterPartitionsRequest;
 import io.runflat.control.protocol.AlterQuotasRequest;
 import io.runflat.control.protocol.AlterReassignmentsRequest;
@@ -30,6 +31,7 @@ import io.runflat.control.protocol.RegisterBrokerRequest;
 import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.control.protocol.UnregisterBrokerRequest;
 import io.runflat.controller.admin.BrokerConfigControl;
+import io.runflat.controller.admin.GroupConfigControl;
 import io.runflat.controller.admin.ReplacedIsrs;
 import io.runflat.controller.admin.Revocations;
 import io.runflat.controller.admin.SecurityControl;
@@ -92,6 +94,7 @@ final class ActiveController {
     private final TopicControl topics;
     private final TopicConfigControl topicConfigs;
     private final BrokerConfigControl brokerConfigs;
+    private final GroupConfigControl groupConfigs;
     private final Revocations revocations;
     private final SecurityControl security;
     private @Nullable ScheduledTask tickTask;
@@ -136,6 +139,7 @@ final class ActiveController {
         this.topics = new TopicControl(config.placementWidth(), writer, partitions, tombstones, random);
         this.topicConfigs = new TopicConfigControl(writer, partitions);
         this.brokerConfigs = new BrokerConfigControl(writer);
+        groupConfigs = new GroupConfigControl(writer);
         this.revocations = new Revocations(writer, brokers);
         this.security = new SecurityControl(writer, revocations);
     }
@@ -253,6 +257,8 @@ final class ActiveController {
                 serveGrowthRequest(request, stamp, topicConfigs::alterConfigs, responder);
             case AlterBrokerConfigsRequest request ->
                 serveAdminRequest(request, stamp, brokerConfigs::alterConfigs, responder);
+            case AlterGroupConfigsRequest request ->
+                serveAdminRequest(request, stamp, groupConfigs::alterConfigs, responder);
             case UnregisterBrokerRequest request ->
                 serveAdminRequest(request, stamp, registrations::unregisterBroker, responder);
             case CreateAclsRequest request ->

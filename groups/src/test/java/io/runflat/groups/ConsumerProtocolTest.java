@@ -15,6 +15,7 @@ import io.runflat.groups.model.GroupState;
 import io.runflat.groups.model.GroupType;
 import io.runflat.replication.PartitionError;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -128,6 +129,18 @@ class ConsumerProtocolTest {
         assertThat(describeGroup().members()).hasSize(1);
 
         cluster.runForMs(2_000);
+
+        assertThat(describeGroup().state()).isEqualTo(GroupState.EMPTY);
+    }
+
+    @Test
+    void groupSettingsOverrideTheSessionTimeoutAndTheInterval() {
+        cluster.groupSettings = Map.of("consumer.heartbeat.interval.ms", "4000");
+        assertThat(first.sendHeartbeat().intervalMs()).isEqualTo(4_000);
+        cluster.groupSettings = Map.of("consumer.heartbeat.interval.ms", "4000", "consumer.session.timeout.ms", "3000");
+        assertThat(first.sendHeartbeat().intervalMs()).isEqualTo(1_500);
+
+        cluster.runForMs(3_100);
 
         assertThat(describeGroup().state()).isEqualTo(GroupState.EMPTY);
     }

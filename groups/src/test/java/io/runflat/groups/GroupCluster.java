@@ -73,6 +73,7 @@ public final class GroupCluster {
     Outcome creationOutcome = Outcome.SUCCESS;
     boolean offsetsTopicExists = true;
     Map<String, String> defaultBrokerSettings = Map.of();
+    Map<String, String> groupSettings = Map.of();
 
     private final SortedMap<String, TopicId> topicIds = new TreeMap<>(Map.of("orders", ORDERS, "audit", AUDIT));
     private final Map<String, TopicCreation> topicCreations = new TreeMap<>();
@@ -403,8 +404,9 @@ public final class GroupCluster {
                             false,
                             impairments.get(id)));
         }
-        BrokerOverrides overrides =
-                new BrokerOverrides(new TreeMap<>(Map.of(BrokerOverrides.CLUSTER_DEFAULT, defaultBrokerSettings)));
+        BrokerOverrides overrides = new BrokerOverrides(
+                new TreeMap<>(Map.of(BrokerOverrides.CLUSTER_DEFAULT, defaultBrokerSettings)),
+                new TreeMap<>(Map.of(GROUP_ID, groupSettings)));
         return new ClusterImage(
                 1, topicCreationCount, brokerInfos, topics, topicsByName, SecurityImage.EMPTY, overrides);
     }

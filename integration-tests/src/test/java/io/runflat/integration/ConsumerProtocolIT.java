@@ -1,6 +1,7 @@
 package io.runflat.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.runflat.bench.operations.ExternalClient;
 import io.runflat.local.LocalFiles;
@@ -35,6 +36,7 @@ import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.tools.ConfigCommand;
 import org.apache.kafka.tools.consumer.group.ConsumerGroupCommand;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -151,6 +153,33 @@ class ConsumerProtocolIT {
                     .as("no record is read twice")
                     .hasSize(producedCount);
             TestCluster.assertNoNodeHasCrashed(cluster);
+        }
+    }
+
+    @Test
+    void groupSettingsAreValidatedAndSurviveARestart() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 1, 1))) {
+            List<String> group = List.of("--bootstrap-server", cluster.getBootstrapServers(), "--group", GROUP_ID);
+            ExternalCommand.runKafkaTool(
+                    directory,
+                    ConfigCommand.class,
+                    group,
+                    "--alter",
+                    "--add-config",
+                    "consumer.session.timeout.ms=6000");
+            assertThatThrownBy(() -> ExternalCommand.runKafkaTool(
+                            directory,
+                            ConfigCommand.class,
+                            group,
+                            "--alter",
+                            "--add-config",
+                            "consumer.session.timeout.ms=5"))
+                    .hasMessageContaining("InvalidConfigurationException");
+            cluster.killAllNodes();
+            cluster.startAllNodes();
+
+            assertThat(ExternalCommand.runKafkaTool(directory, ConfigCommand.class, group, "--describe", "--all"))
+                    .contains("consumer.session.timeout.ms=6000", "consumer.heartbeat.interval.ms=1000");
         }
     }
 

@@ -7,15 +7,30 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The values of the {@link BrokerSetting}s. Immutable.
+ * The values of the {@link BrokerSetting}s and {@link GroupSetting}s. Immutable.
  *
  * @param valuesByBroker the non-empty maps from setting name to value, by broker ID or {@link #CLUSTER_DEFAULT}
+ * @param valuesByGroup likewise, by group ID
  */
-public record BrokerOverrides(SortedMap<Integer, Map<String, String>> valuesByBroker) {
+public record BrokerOverrides(
+        SortedMap<Integer, Map<String, String>> valuesByBroker, SortedMap<String, Map<String, String>> valuesByGroup) {
     public static final int CLUSTER_DEFAULT = -1;
     public static final long UNLIMITED_RATE = Long.MAX_VALUE;
     public static final int DEFAULT_SLOW_BROKER_MIN_DELAY_MS = 20;
     public static final BrokerOverrides EMPTY = new BrokerOverrides(Collections.emptySortedMap());
+
+    public BrokerOverrides(SortedMap<Integer, Map<String, String>> valuesByBroker) {
+        this(valuesByBroker, Collections.emptySortedMap());
+    }
+
+    public Map<String, String> getGroupValues(String groupId) {
+        return valuesByGroup.getOrDefault(groupId, Map.of());
+    }
+
+    public int getGroupValue(String groupId, GroupSetting setting, int brokerValue) {
+        String value = getGroupValues(groupId).get(setting.getName());
+        return value == null ? brokerValue : Integer.parseInt(value);
+    }
 
     /** Returns the values that were set for {@code brokerId} itself. */
     public Map<String, String> getValues(int brokerId) {
@@ -56,8 +71,17 @@ public record BrokerOverrides(SortedMap<Integer, Map<String, String>> valuesByBr
     }
 
     BrokerOverrides replaceValues(int brokerId, Map<String, String> values) {
-        SortedMap<Integer, Map<String, String>> changed = new TreeMap<>(valuesByBroker);
-        changed.compute(brokerId, (_, _) -> values.isEmpty() ? null : values);
-        return new BrokerOverrides(Collections.unmodifiableSortedMap(changed));
+        return new BrokerOverrides(replaceEntry(valuesByBroker, brokerId, values), valuesByGroup);
+    }
+
+    BrokerOverrides replaceGroupValues(String groupId, Map<String, String> values) {
+        return new BrokerOverrides(valuesByBroker, replaceEntry(valuesByGroup, groupId, values));
+    }
+
+    private static <K> SortedMap<K, Map<String, String>> replaceEntry(
+            SortedMap<K, Map<String, String>> entries, K key, Map<String, String> values) {
+        SortedMap<K, Map<String, String>> changed = new TreeMap<>(entries);
+        changed.compute(key, (_, _) -> values.isEmpty() ? null : values);
+        return Collections.unmodifiableSortedMap(changed);
     }
 }

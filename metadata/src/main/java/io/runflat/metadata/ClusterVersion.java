@@ -40,7 +40,7 @@ public final class ClusterVersion {
     /** A new leader delays its first commit until the high watermark leases of its predecessors have ended. */
     public static final int HIGH_WATERMARK_LEASE = 4;
 
-    /** The offsets topic may hold groups of the consumer group protocol. */
+    /** The offsets topic may hold groups of the consumer group protocol, and the metadata their settings. */
     public static final int CONSUMER_PROTOCOL = 4;
 
     /** The shards of a follower share one socket for the live replication from a leader. */

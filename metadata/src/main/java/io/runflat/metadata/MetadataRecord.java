@@ -85,6 +85,10 @@ public sealed interface MetadataRecord {
     @WireTag(7)
     record NextProducerId(long producerId) implements MetadataRecord {}
 
+    /** Replaces the settings of a group. Since cluster version 4. */
+    @WireTag(87)
+    record GroupConfig(String groupId, Map<String, String> values) implements MetadataRecord {}
+
     /** Replaces the dynamic settings of a broker or of {@link BrokerOverrides#CLUSTER_DEFAULT}. */
     @WireTag(8)
     record BrokerConfig(int brokerId, Map<String, String> values) implements MetadataRecord {}

@@ -74,6 +74,8 @@ public final class MetadataState {
             case MetadataRecord.ExpectedBrokers expected -> expectedBrokerIds = new TreeSet<>(expected.brokerIds());
             case MetadataRecord.BrokerConfig config ->
                 overrides = overrides.replaceValues(config.brokerId(), config.values());
+            case MetadataRecord.GroupConfig config ->
+                overrides = overrides.replaceGroupValues(config.groupId(), config.values());
             case MetadataRecord.BrokerRemoval removal -> removeBroker(removal.brokerId());
             case MetadataRecord.Topic topic -> putTopic(topic);
             case MetadataRecord.Partition partition -> putPartition(partition);
@@ -172,6 +174,7 @@ public final class MetadataState {
             records.add(new MetadataRecord.ExpectedBrokers(getExpectedBrokerIds()));
         }
         overrides.valuesByBroker().forEach((id, values) -> records.add(new MetadataRecord.BrokerConfig(id, values)));
+        overrides.valuesByGroup().forEach((id, values) -> records.add(new MetadataRecord.GroupConfig(id, values)));
         records.addAll(security.createRecords());
         records.addAll(tombstones.values());
         records.addAll(replacedIsrs.values());

@@ -5,6 +5,7 @@ import io.runflat.common.TopicId;
 import io.runflat.control.protocol.AllocateProducerIdsRequest;
 import io.runflat.control.protocol.AlterBrokerConfigsRequest;
 import io.runflat.control.protocol.AlterCredentialsRequest;
+import io.runflat.control.protocol.AlterGroupConfigsRequest;
 import io.runflat.control.protocol.AlterPartitionsRequest;
 import io.runflat.control.protocol.AlterQuotasRequest;
 import io.runflat.control.protocol.AlterReassignmentsRequest;
@@ -24,6 +25,7 @@ import io.runflat.control.protocol.RegisterBrokerRequest;
 import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.control.protocol.UnregisterBrokerRequest;
 import io.runflat.metadata.BrokerSetting;
+import io.runflat.metadata.GroupSetting;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.TopicSetting;
@@ -48,9 +50,11 @@ public final class AdminResources {
     private static final String ANY_VALUE = "*";
 
     /** A request may delete any name, but only these can have a value. */
-    private static final Set<String> SETTING_NAMES = Stream.concat(
+    private static final Set<String> SETTING_NAMES = Stream.of(
                     Arrays.stream(TopicSetting.values()).map(TopicSetting::getName),
-                    Arrays.stream(BrokerSetting.values()).map(BrokerSetting::getName))
+                    Arrays.stream(BrokerSetting.values()).map(BrokerSetting::getName),
+                    Arrays.stream(GroupSetting.values()).map(GroupSetting::getName))
+            .flatMap(names -> names)
             .collect(Collectors.toUnmodifiableSet());
 
     private final MetadataState state;
@@ -105,6 +109,14 @@ public final class AdminResources {
                                 broker.changes(),
                                 broker.replaceAll(),
                                 state.getBrokerOverrides().getValues(broker.brokerId())));
+            case AlterGroupConfigsRequest alteration ->
+                alteration
+                        .groups()
+                        .forEach(group -> addSettings(
+                                "group/" + group.groupId(),
+                                group.changes(),
+                                group.replaceAll(),
+                                state.getBrokerOverrides().getGroupValues(group.groupId())));
             case AlterCredentialsRequest alteration ->
                 alteration.changesByUser().stream()
                         .flatMap(List::stream)

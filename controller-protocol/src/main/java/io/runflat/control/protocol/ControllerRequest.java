@@ -4,6 +4,7 @@ package io.runflat.control.protocol;
 public sealed interface ControllerRequest<R>
         permits AllocateProducerIdsRequest,
                 AlterBrokerConfigsRequest,
+                AlterGroupConfigsRequest,
                 AlterCredentialsRequest,
                 AlterPartitionsRequest,
                 AlterQuotasRequest,

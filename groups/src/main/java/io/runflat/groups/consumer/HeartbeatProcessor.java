@@ -11,6 +11,7 @@ import io.runflat.groups.model.ConsumerMember;
 import io.runflat.groups.model.MemberIdentity;
 import io.runflat.groups.model.MemberProfile;
 import io.runflat.groups.model.Subscription;
+import io.runflat.metadata.GroupSetting;
 import java.util.Collections;
 import java.util.Set;
 import java.util.UUID;
@@ -218,7 +219,7 @@ final class HeartbeatProcessor {
                 CoordinatorError.NONE,
                 session.getId(),
                 member.epoch(),
-                session.computeIntervalMs(isWaiting, context.config().consumerHeartbeatIntervalMs()),
+                session.computeIntervalMs(isWaiting, getHeartbeatIntervalMs()),
                 session.hasConfirmedAssignment && request.topicNames() == null ? null : assigned);
     }
 
@@ -251,8 +252,30 @@ final class HeartbeatProcessor {
     void renewSession(MemberSession session) {
         MemberProfile classic = session.member.profile().classic();
         session.sessionTimeout.scheduleTask(
-                classic == null ? context.config().consumerSessionTimeoutMs() : classic.sessionTimeoutMs(),
+                classic == null ? getSessionTimeoutMs() : classic.sessionTimeoutMs(),
                 () -> removeMember(session, "its session has timed out"));
+    }
+
+    private int getSessionTimeoutMs() {
+        return context.shard()
+                .getImage()
+                .overrides()
+                .getGroupValue(
+                        groupId,
+                        GroupSetting.SESSION_TIMEOUT_MS,
+                        context.config().consumerSessionTimeoutMs());
+    }
+
+    /** A group can override one of the two settings alone, so their order is enforced here. */
+    private int getHeartbeatIntervalMs() {
+        int intervalMs = context.shard()
+                .getImage()
+                .overrides()
+                .getGroupValue(
+                        groupId,
+                        GroupSetting.HEARTBEAT_INTERVAL_MS,
+                        context.config().consumerHeartbeatIntervalMs());
+        return Math.min(intervalMs, getSessionTimeoutMs() / 2);
     }
 
     private void restartRevocationTimeout(MemberSession session) {

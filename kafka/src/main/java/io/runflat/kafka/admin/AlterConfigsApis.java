@@ -1,6 +1,7 @@
 package io.runflat.kafka.admin;
 
 import io.runflat.control.protocol.AlterBrokerConfigsRequest;
+import io.runflat.control.protocol.AlterGroupConfigsRequest;
 import io.runflat.control.protocol.AlterTopicConfigsRequest;
 import io.runflat.control.protocol.AlterTopicConfigsRequest.Change;
 import io.runflat.control.protocol.AlterTopicConfigsRequest.Operation;
@@ -11,6 +12,7 @@ import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerOverrides;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.TopicSetting;
 import io.runflat.metadata.security.AclOperation;
@@ -111,6 +113,7 @@ public final class AlterConfigsApis implements ApiFamily {
             RequestContext context) {
         var batch = new ControllerBatch<AlterTopicConfigsRequest.Topic, Outcome>(controller, context);
         var brokerBatch = new ControllerBatch<AlterBrokerConfigsRequest.Broker, Outcome>(controller, context);
+        var groupBatch = new ControllerBatch<AlterGroupConfigsRequest.Group, Outcome>(controller, context);
         for (Alteration alteration : alterations) {
             ErrorSink errors = alteration.errors();
             ConfigResource.Type type = ConfigResource.Type.forId(alteration.resourceType());
@@ -124,6 +127,8 @@ public final class AlterConfigsApis implements ApiFamily {
                 errors.setError(Errors.CLUSTER_AUTHORIZATION_FAILED, null);
             } else if (type == ConfigResource.Type.BROKER) {
                 addBrokerChanges(alteration, replaceAll, brokerBatch);
+            } else if (type == ConfigResource.Type.GROUP) {
+                addGroupChanges(alteration, replaceAll, groupBatch, context);
             } else if (type != ConfigResource.Type.TOPIC) {
                 errors.setError(Errors.INVALID_REQUEST, "Resource type " + type + " is not supported");
             } else if (topic == null) {
@@ -150,7 +155,30 @@ public final class AlterConfigsApis implements ApiFamily {
                 () -> brokerBatch.sendRequest(
                         brokers -> new AlterBrokerConfigsRequest(brokers, validateOnly),
                         Outcome.Response::outcomes,
-                        () -> context.sendResponse(response)));
+                        () -> groupBatch.sendRequest(
+                                groups -> new AlterGroupConfigsRequest(groups, validateOnly),
+                                Outcome.Response::outcomes,
+                                () -> context.sendResponse(response))));
+    }
+
+    private void addGroupChanges(
+            Alteration alteration,
+            boolean replaceAll,
+            ControllerBatch<AlterGroupConfigsRequest.Group, Outcome> batch,
+            RequestContext context) {
+        if (!context.getPermissions().isAllowedOnGroup(AclOperation.ALTER_CONFIGS, alteration.resourceName())) {
+            alteration.errors().setError(Errors.GROUP_AUTHORIZATION_FAILED, null);
+        } else if (shards.getImage().clusterVersion() < ClusterVersion.CONSUMER_PROTOCOL) {
+            alteration
+                    .errors()
+                    .setError(
+                            Errors.INVALID_REQUEST,
+                            "Group settings need cluster version " + ClusterVersion.CONSUMER_PROTOCOL);
+        } else {
+            batch.addElement(
+                    new AlterGroupConfigsRequest.Group(alteration.resourceName(), alteration.changes(), replaceAll),
+                    alteration.errors()::setOutcome);
+        }
     }
 
     /** The controller parses the topic's current settings together with the changes. */

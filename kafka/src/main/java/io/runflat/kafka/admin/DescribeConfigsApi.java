@@ -8,6 +8,7 @@ import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
+import io.runflat.metadata.GroupSetting;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.TopicSetting;
@@ -31,7 +32,7 @@ import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigType;
 import org.jspecify.annotations.Nullable;
 
-/** DescribeConfigs for topics and for this broker. */
+/** DescribeConfigs for topics, groups and this broker. */
 public final class DescribeConfigsApi implements ApiFamily {
     private final KafkaServerConfig config;
     private final Shards shards;
@@ -105,6 +106,13 @@ public final class DescribeConfigsApi implements ApiFamily {
         } else if (type == ConfigResource.Type.BROKER
                 && !permissions.isAllowedOnCluster(AclOperation.DESCRIBE_CONFIGS)) {
             errors.setError(Errors.CLUSTER_AUTHORIZATION_FAILED, null);
+        } else if (type == ConfigResource.Type.GROUP
+                && !permissions.isAllowedOnGroup(AclOperation.DESCRIBE_CONFIGS, name)) {
+            errors.setError(Errors.GROUP_AUTHORIZATION_FAILED, null);
+        } else if (type == ConfigResource.Type.GROUP) {
+            for (GroupSetting setting : GroupSetting.values()) {
+                result.configs().add(describeGroupSetting(name, setting));
+            }
         } else if (type == ConfigResource.Type.TOPIC && topic != null) {
             for (TopicSetting setting : TopicSetting.values()) {
                 result.configs().add(describeTopicSetting(topic.config(), setting));
@@ -123,6 +131,29 @@ public final class DescribeConfigsApi implements ApiFamily {
             errors.setError(Errors.INVALID_REQUEST, "Expected broker ID " + config.brokerId() + " but got " + name);
         }
         return result;
+    }
+
+    private DescribeConfigsResourceResult describeGroupSetting(String groupId, GroupSetting setting) {
+        String value = shards.getImage().overrides().getGroupValues(groupId).get(setting.getName());
+        DescribeConfigsResourceResult entry = describeBrokerSetting(
+                        setting.getBrokerSettingName(),
+                        config.brokerSettings()
+                                .getOrDefault(
+                                        setting.getBrokerSettingName(), new KafkaServerConfig.BrokerSetting("", true)))
+                .setName(setting.getName())
+                .setReadOnly(false)
+                .setConfigType(ConfigType.INT.id());
+        if (value != null) {
+            byte source = ConfigSource.GROUP_CONFIG.id();
+            entry.setValue(value)
+                    .setConfigSource(source)
+                    .synonyms()
+                    .addFirst(new DescribeConfigsSynonym()
+                            .setName(setting.getName())
+                            .setValue(value)
+                            .setSource(source));
+        }
+        return entry;
     }
 
     private void addDynamicSettings(DescribeConfigsResult result, int brokerId) {
