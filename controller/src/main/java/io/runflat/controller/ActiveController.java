@@ -186,8 +186,8 @@ final class ActiveController {
     }
 
     /** See {@link BrokerControl#handleHeartbeat}. */
-    boolean handleHeartbeat(Heartbeat.BrokerStatus status, long knownVersion) {
-        boolean isSessionRenewed = brokers.handleHeartbeat(status, knownVersion);
+    boolean handleHeartbeat(Heartbeat.BrokerStatus status, long knownVersion, int fragmentBytes) {
+        boolean isSessionRenewed = brokers.handleHeartbeat(status, knownVersion, fragmentBytes);
         if (isSessionRenewed && status.bootstrapUser() != null) {
             security.addBootstrapUser(status.bootstrapUser());
         }

@@ -24,6 +24,7 @@ import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataState;
 import io.runflat.transport.Transport;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -163,7 +164,10 @@ public final class Controller {
             updateWitnessedVersion();
         }
         if (rejection == null && active != null && heartbeat.broker() != null) {
-            return active.handleHeartbeat(heartbeat.broker(), heartbeat.knownVersion())
+            return active.handleHeartbeat(
+                            heartbeat.broker(),
+                            heartbeat.knownVersion(),
+                            Objects.requireNonNullElse(heartbeat.fragmentBytes(), 0))
                     ? grantLease(heartbeat)
                     : status;
         }

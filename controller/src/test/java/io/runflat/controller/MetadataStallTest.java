@@ -3,7 +3,11 @@ package io.runflat.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PartitionId;
+import io.runflat.control.protocol.CreateTopicsRequest;
+import io.runflat.metadata.TopicDefaults;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +34,25 @@ class MetadataStallTest {
 
         cluster.network.unblockAllLinks();
         cluster.waitUntil(() -> !cluster.isFenced(2), 3_000);
+    }
+
+    /** The entry has about 1.5 MB, of which the broker receives 256 KiB per round trip. */
+    @Test
+    void brokerThatSlowlyReceivesALargeEntryIsNotFenced() {
+        cluster.network.setSlowdown(cluster.getBroker(2).endpoint, 600_000_000, 0);
+        cluster.scheduler.runForMs(2_000);
+        var topic =
+                new CreateTopicsRequest.Topic("large", -1, -1, Collections.nCopies(20_000, List.of(1, 3, 4)), Map.of());
+        var _ = cluster.sendAsync(new CreateTopicsRequest(List.of(topic), TopicDefaults.STANDARD, false));
+        long startTimeMs = cluster.scheduler.getNowMs();
+
+        cluster.waitUntil(
+                () -> cluster.getBroker(2).lifecycle.getImage().topicsByName().containsKey("large"), 10_000);
+        assertThat(cluster.scheduler.getNowMs() - startTimeMs).isGreaterThan(3_000);
+        for (int step = 0; step < 20; step++) {
+            assertThat(cluster.isFenced(2)).isFalse();
+            cluster.scheduler.runForMs(100);
+        }
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ControllerMessage;
 import io.runflat.control.protocol.ControllerRequest;
 import io.runflat.control.protocol.ControllerServices;
+import io.runflat.control.protocol.Heartbeat;
 import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.transport.Transport;
 import java.io.ByteArrayOutputStream;
@@ -48,6 +49,7 @@ public final class ControllerClient implements ControllerChannel {
     private @Nullable ScheduledTask tickTask;
     private long nextCorrelationId;
     private long pingAgeMs;
+    private int fragmentBytes;
     private boolean closed;
 
     public ControllerClient(
@@ -55,7 +57,14 @@ public final class ControllerClient implements ControllerChannel {
         this.loop = loop;
         this.transport = transport;
         this.member = member;
-        this.locator = new ControllerLocator(controllers, loop, transport, member, this::switchController);
+        this.locator = new ControllerLocator(
+                controllers, loop, transport, member, this::createHeartbeat, this::switchController);
+    }
+
+    private Heartbeat createHeartbeat() {
+        return fragmentBytes == 0
+                ? member.createHeartbeat()
+                : member.createHeartbeat().withFragmentBytes(fragmentBytes);
     }
 
     public void start() {
@@ -284,6 +293,7 @@ public final class ControllerClient implements ControllerChannel {
                     withCall(failure.correlationId(), call -> handleFailure(call, failure.error()));
                 case ControllerMessage.ItemFragment fragment -> {
                     fragments.writeBytes(fragment.bytes());
+                    fragmentBytes = fragments.size();
                     sendMessage(new ClientMessage.FragmentAcknowledgement());
                 }
                 case ControllerMessage.MetadataUpdate update -> member.onMetadataUpdate(joinFragments(update));
@@ -300,6 +310,7 @@ public final class ControllerClient implements ControllerChannel {
             fragments.writeBytes(items.getFirst().bytes());
             items.set(0, items.getFirst().replaceBytes(fragments.toByteArray()));
             fragments = new ByteArrayOutputStream();
+            fragmentBytes = 0;
             return new ControllerMessage.MetadataUpdate(items);
         }
 
@@ -314,6 +325,7 @@ public final class ControllerClient implements ControllerChannel {
         @Override
         public void onDisconnected() {
             fragments = new ByteArrayOutputStream();
+            fragmentBytes = 0;
             calls.values().stream()
                     .filter(call -> call.inFlight)
                     .toList()

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,7 @@ final class ControllerLocator {
     private final EventLoop loop;
     private final Transport transport;
     private final ClusterMember member;
+    private final Supplier<Heartbeat> heartbeatFactory;
     private final Runnable onSelectionChanged;
     private final List<Voter> voters = new ArrayList<>();
     private @Nullable Voter active;
@@ -47,10 +49,12 @@ final class ControllerLocator {
             EventLoop loop,
             Transport transport,
             ClusterMember member,
+            Supplier<Heartbeat> heartbeatFactory,
             Runnable onSelectionChanged) {
         this.loop = loop;
         this.transport = transport;
         this.member = member;
+        this.heartbeatFactory = heartbeatFactory;
         this.onSelectionChanged = onSelectionChanged;
         this.nextExtraHeartbeatMs = loop.getClock().getMonotonicMs();
         controllers.forEach((nodeId, endpoint) -> voters.add(new Voter(nodeId, endpoint)));
@@ -174,7 +178,7 @@ final class ControllerLocator {
 
         void sendHeartbeat() {
             if (link.isWritable()) {
-                link.sendMessage(Heartbeat.CODEC, member.createHeartbeat());
+                link.sendMessage(Heartbeat.CODEC, heartbeatFactory.get());
             }
         }
 

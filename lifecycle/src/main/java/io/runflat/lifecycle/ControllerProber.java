@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class ControllerProber implements ControllerLink.Listener {
     private static final long PROBE_INTERVAL_MS = 1_000;
     private static final long MIN_REPORTED_AGE_MS = 1_000;
-    private static final Heartbeat PROBE = new Heartbeat(0, 0, null, 0, null, PeerLink.PADDING);
+    private static final Heartbeat PROBE = new Heartbeat(0, 0, null, 0, null, PeerLink.PADDING, null);
 
     private final ControllerLocator locator;
     private final EventLoop loop;

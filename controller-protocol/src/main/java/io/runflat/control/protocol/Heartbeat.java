@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param sendTimeNanos on the sender's monotonic clock
  * @param history present if the sender is a broker, registered or not, from protocol version 3
  * @param padding ignored by the controller. It tests whether the link carries packets of the size that requests have.
+ * @param fragmentBytes what the sender has received of the next metadata item, if that is fragmented
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
 public record Heartbeat(
@@ -23,7 +24,8 @@ public record Heartbeat(
         @Nullable BrokerStatus broker,
         long sendTimeNanos,
         @Nullable BrokerHistory history,
-        byte @Nullable [] padding) {
+        byte @Nullable [] padding,
+        @Nullable Integer fragmentBytes) {
     public static final MessageCodec<Heartbeat> CODEC = MessageCodec.create(Heartbeat.class);
 
     public Heartbeat(long formationId, long knownVersion, @Nullable BrokerStatus broker, long sendTimeNanos) {
@@ -36,7 +38,11 @@ public record Heartbeat(
             @Nullable BrokerStatus broker,
             long sendTimeNanos,
             @Nullable BrokerHistory history) {
-        this(formationId, knownVersion, broker, sendTimeNanos, history, null);
+        this(formationId, knownVersion, broker, sendTimeNanos, history, null, null);
+    }
+
+    public Heartbeat withFragmentBytes(int byteCount) {
+        return new Heartbeat(formationId, knownVersion, broker, sendTimeNanos, history, padding, byteCount);
     }
 
     /**

@@ -128,15 +128,16 @@ public final class BrokerControl {
      * unresponsive.
      *
      * @param knownVersion the highest metadata version that the broker has received
+     * @param fragmentBytes see {@link Heartbeat#fragmentBytes}
      */
-    public boolean handleHeartbeat(Heartbeat.BrokerStatus status, long knownVersion) {
+    public boolean handleHeartbeat(Heartbeat.BrokerStatus status, long knownVersion, int fragmentBytes) {
         if (!EpochChecks.isCurrentIncarnation(state, status.brokerId(), status.brokerEpoch())) {
             CodeProbes.recordHit("controller.stale_heartbeat");
             return false;
         }
         BrokerInfo broker = state.getBroker(status.brokerId());
         BrokerSession session = getSession(broker.id());
-        session.recordProgress(status, knownVersion);
+        session.recordProgress(status, knownVersion, fragmentBytes);
         if (session.isMetadataStalled()) {
             return false;
         }

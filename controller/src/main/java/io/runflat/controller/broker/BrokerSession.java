@@ -39,6 +39,7 @@ public final class BrokerSession {
 
     private final UnreachableHistory unreachableHistory = new UnreachableHistory();
     private @Nullable HealthReport healthReport;
+    private int maxFragmentBytes;
     private boolean expired;
     private boolean processEnded;
     private long idleTimeMs;
@@ -52,8 +53,16 @@ public final class BrokerSession {
         this.requiredVersion = requiredVersion;
     }
 
-    void recordProgress(Heartbeat.BrokerStatus status, long knownVersion) {
+    void recordProgress(Heartbeat.BrokerStatus status, long knownVersion, int fragmentBytes) {
+        if (knownVersion > receivedVersion.getValue()) {
+            maxFragmentBytes = 0;
+        }
         receivedVersion.recordValue(knownVersion);
+        // A large entry takes long to arrive. A transfer that starts again makes no progress until it gets further.
+        if (fragmentBytes > maxFragmentBytes) {
+            maxFragmentBytes = fragmentBytes;
+            receivedVersion.resetStall();
+        }
         appliedVersion.recordValue(status.appliedVersion());
         for (DirectoryStatus directory : status.directories()) {
             getDurableSequence(directory.id()).recordValue(directory.durableSequence());

@@ -12,6 +12,10 @@ final class ProgressTimer {
         }
     }
 
+    void resetStall() {
+        stallMs = 0;
+    }
+
     void advanceTime(long elapsedMs, boolean isProgressExpected) {
         stallMs = isProgressExpected ? stallMs + elapsedMs : 0;
     }

@@ -104,6 +104,10 @@ final class PositionReporter {
                 .map(replica -> createReply(replica, startTimesMs))
                 .toList();
         newVoters.clear();
+        // Otherwise the next tick would repeat these replies at once.
+        if (replies.size() == startTimesMs.size()) {
+            scheduleRepetition(replies.size());
+        }
         if (!replies.isEmpty()) {
             controller.send(
                     new ReportPositionsRequest(shard.getBrokerId(), shard.getBrokerEpoch(), replies),
@@ -147,8 +151,7 @@ final class PositionReporter {
         }
         requestInFlight = true;
         if (isRepetition) {
-            nextRepeatTimeMs =
-                    shard.getTimeMs() + Math.max(REPEAT_INTERVAL_MS, replies.size() / MAX_REPEATED_REPLIES_PER_MS);
+            scheduleRepetition(replies.size());
         }
         // The replies omit the logs of a failed directory, which the controller may not know to have failed.
         boolean isSearchComplete = isSearching && !logs.hasDirectoryWithHealth(DirectoryHealth.FAILED);
@@ -166,6 +169,10 @@ final class PositionReporter {
             }
         });
         return true;
+    }
+
+    private void scheduleRepetition(int replyCount) {
+        nextRepeatTimeMs = shard.getTimeMs() + Math.max(REPEAT_INTERVAL_MS, replyCount / MAX_REPEATED_REPLIES_PER_MS);
     }
 
     private Stream<ReplicaState> findRecoveringLogs(ClusterImage image) {
