@@ -123,12 +123,19 @@ final class BrokerProcess extends NodeProcess {
     }
 
     @Override
-    void stopNode() {
+    void drainNode() {
         Components started = components;
         if (started != null) {
             waitForShutdownStep("hand over leadership", started.node().handOverLeadership(), HANDOVER_TIMEOUT_MS);
             waitForShutdownStep(
                     "drain the client connections", started.kafkaServer().drainConnections(), CLOSE_TIMEOUT_MS);
+        }
+    }
+
+    @Override
+    void stopNode() {
+        Components started = components;
+        if (started != null) {
             started.kafkaServer().close();
             waitForShutdownStep("close the data directories", started.node().close(), CLOSE_TIMEOUT_MS);
         }

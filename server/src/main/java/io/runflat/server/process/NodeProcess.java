@@ -79,10 +79,18 @@ public abstract sealed class NodeProcess permits BrokerProcess, ControllerProces
     /** Blocks for a bounded time, after which the process should exit. May run while {@link #start} blocks. */
     public final void shutDown() {
         monitor.ifPresent(NodeMonitor::markShuttingDown);
+        drainNode();
+        stopNode();
+    }
+
+    /** Like {@link #shutDown}, but the other nodes see a crash. For a training run, which cannot end one process. */
+    public final void stopWithoutHandover() {
         stopNode();
     }
 
     abstract void startNode() throws IOException;
+
+    void drainNode() {}
 
     abstract void stopNode();
 

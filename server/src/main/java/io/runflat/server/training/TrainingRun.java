@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Runs a controller, four brokers and clients in this JVM, through a handover, substitutes, a restart, a tail join and
- * the return of leadership. It opens no port: the nodes use socket files. Their threads end with the process.
+ * Runs a controller, four brokers and clients in this JVM, through a handover, substitutes, a restart, a tail join,
+ * the return of leadership and a failover. It opens no port: the nodes use socket files. Their threads end with the process.
  */
 public final class TrainingRun {
     private static final int BROKER_COUNT = 4;
@@ -50,9 +50,9 @@ public final class TrainingRun {
     /** Returns only if the clients made progress in every phase, so the caller needs a timeout. */
     public void runPhases() throws IOException, InterruptedException {
         startNode(CONTROLLER_ID, "process.roles=controller\nlisteners=CONTROLLER://127.0.0.1:" + CONTROLLER_ID);
-        for (int brokerId = 1; brokerId < BROKER_COUNT; brokerId++) {
-            startBroker(brokerId, brokerId);
-        }
+        startBroker(1, 1);
+        startBroker(2, 2);
+        NodeProcess crashingBroker = startBroker(3, 3);
         NodeProcess restartedBroker = startBroker(BROKER_COUNT, BROKER_COUNT);
         List<TrainingClient> clients = TrainingClient.createClients(sockets::getAddress, /* bootstrapPort= */ 1);
         clients.forEach(
@@ -63,6 +63,8 @@ public final class TrainingRun {
         // A node's listeners close only with its process, so the successor needs other socket files.
         startBroker(BROKER_COUNT, BROKER_COUNT + 1);
         waitForProgress(clients, RETURN_PHASE_LENGTH);
+        crashingBroker.stopWithoutHandover();
+        waitForProgress(clients, MIN_PHASE_LENGTH);
     }
 
     private NodeProcess startBroker(int brokerId, int clientPort) throws IOException {
