@@ -5,6 +5,7 @@ import static io.runflat.replication.TestRecordFilter.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
+import io.runflat.metadata.CommitRule;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.CompactionState;
@@ -50,6 +51,24 @@ class CompactionTest {
                     .hasSize(1 + KEY_COUNT)
                     .endsWith(encodeRecord(9, 4));
         }
+    }
+
+    @Test
+    void memberWhoseBacklogIsCompactedLeavesAnIsrOfTheMinimumSizeToSkip() {
+        configureTopic("retention.ms", "-1");
+        cluster.isolate(3);
+        commitRounds(5);
+        cluster.waitUntil(() -> first.getLog().getRanges().getCompactedEndOffset() > 0);
+        second.crash();
+        cluster.commitRule = CommitRule.LEAVING_QUORUM;
+        cluster.commitIsr(1, 3);
+        cluster.network.unblockAllLinks();
+
+        cluster.waitUntil(() -> cluster.proposals.getLast().isr().equals(List.of(1)));
+        cluster.commitIsr(1);
+        cluster.waitUntil(() -> cluster.proposals.getLast().isr().equals(List.of(1, 3)));
+        cluster.commitIsr(1, 3);
+        cluster.commitValues(OLD_VALUE);
     }
 
     @Test

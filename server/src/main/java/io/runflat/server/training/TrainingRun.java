@@ -15,8 +15,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Runs a controller, four brokers and clients in this JVM, through a handover, substitutes, a restart, a tail join,
- * the return of leadership and a failover. It opens no port: the nodes use socket files. Their threads end with the process.
+ * Runs a controller, four brokers and clients in this JVM, through a handover, substitutes, a restart, a tail join, the
+ * return of leadership and a failover. It opens no port: the nodes use socket files. Their threads end with the
+ * process.
  */
 public final class TrainingRun {
     private static final int BROKER_COUNT = 4;
