@@ -1,5 +1,6 @@
 package io.runflat.lifecycle;
 
+import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.Endpoint;
@@ -272,7 +273,7 @@ public final class ControllerClient implements ControllerChannel {
     }
 
     private final class LinkListener implements ControllerLink.Listener {
-        private ByteArrayOutputStream fragments = new ByteArrayOutputStream();
+        private final List<byte[]> fragments = new ArrayList<>();
 
         @Override
         public void onConnected() {
@@ -292,8 +293,8 @@ public final class ControllerClient implements ControllerChannel {
                 case ControllerMessage.Failure failure ->
                     withCall(failure.correlationId(), call -> handleFailure(call, failure.error()));
                 case ControllerMessage.ItemFragment fragment -> {
-                    fragments.writeBytes(fragment.bytes());
-                    fragmentBytes = fragments.size();
+                    fragments.add(fragment.bytes());
+                    fragmentBytes += fragment.bytes().length;
                     sendMessage(new ClientMessage.FragmentAcknowledgement());
                 }
                 case ControllerMessage.MetadataUpdate update -> member.onMetadataUpdate(joinFragments(update));
@@ -303,13 +304,14 @@ public final class ControllerClient implements ControllerChannel {
         }
 
         private ControllerMessage.MetadataUpdate joinFragments(ControllerMessage.MetadataUpdate update) {
-            if (fragments.size() == 0 || update.items().isEmpty()) {
+            if (fragments.isEmpty() || update.items().isEmpty()) {
                 return update;
             }
             List<ControllerMessage.LogItem> items = new ArrayList<>(update.items());
-            fragments.writeBytes(items.getFirst().bytes());
-            items.set(0, items.getFirst().replaceBytes(fragments.toByteArray()));
-            fragments = new ByteArrayOutputStream();
+            ByteBuffer joined = ByteBuffer.allocate(fragmentBytes + items.getFirst().bytes().length);
+            fragments.forEach(joined::put);
+            items.set(0, items.getFirst().replaceBytes(joined.put(items.getFirst().bytes()).array()));
+            fragments.clear();
             fragmentBytes = 0;
             return new ControllerMessage.MetadataUpdate(items);
         }
@@ -324,7 +326,7 @@ public final class ControllerClient implements ControllerChannel {
 
         @Override
         public void onDisconnected() {
-            fragments = new ByteArrayOutputStream();
+            fragments.clear();
             fragmentBytes = 0;
             calls.values().stream()
                     .filter(call -> call.inFlight)

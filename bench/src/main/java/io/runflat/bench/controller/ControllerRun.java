@@ -117,9 +117,11 @@ final class ControllerRun {
         fleet.waitForImage(
                 "all brokers fenced", image -> image.brokers().values().stream().allMatch(BrokerInfo::fenced));
         fleet.startBrokers();
+        long recoveryStartNs = System.nanoTime();
         if (!Waits.waitUntil(RECOVERY_TIMEOUT, RECOVERY_POLL_INTERVAL, this::advanceRecovery)) {
             throw new CommandException("Waited " + RECOVERY_TIMEOUT.toSeconds() + " s for full ISRs");
         }
+        printDuration("Elect all leaders and fill the ISRs, once the brokers are unfenced", recoveryStartNs);
         cluster.getControllerIds().forEach(fleet::waitForCatchUp);
         printDuration("Restart all nodes, until every ISR is full", startNs);
     }

@@ -27,7 +27,7 @@ record PartitionRecovery(EmulatedBroker broker, ClusterImage image) {
     /** Reports to elections and proposes full ISRs. The caller repeats this with a newer image. */
     CompletableFuture<Void> sendRequests() {
         List<Proposal> proposals = new ArrayList<>();
-        forEachPartition((partitionId, partition) -> {
+        forEachHostedPartition((partitionId, partition) -> {
             if (partition.leader() == broker.getId() && !hasFullIsr(partition)) {
                 proposals.add(createProposal(partitionId, partition));
             }
@@ -39,8 +39,8 @@ record PartitionRecovery(EmulatedBroker broker, ClusterImage image) {
 
     CompletableFuture<Void> sendReplies() {
         List<ReportPositionsRequest.Reply> replies = new ArrayList<>();
-        forEachPartition((partitionId, partition) -> {
-            if (partition.recovering() && partition.replicas().contains(broker.getId())) {
+        forEachHostedPartition((partitionId, partition) -> {
+            if (partition.recovering()) {
                 replies.add(createReply(partitionId, partition));
             }
         });
@@ -83,11 +83,13 @@ record PartitionRecovery(EmulatedBroker broker, ClusterImage image) {
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    private void forEachPartition(BiConsumer<PartitionId, PartitionInfo> visitor) {
+    private void forEachHostedPartition(BiConsumer<PartitionId, PartitionInfo> visitor) {
         for (TopicInfo topic : image.topics().values()) {
             for (int index = 0; index < topic.partitions().size(); index++) {
-                visitor.accept(
-                        new PartitionId(topic.id(), index), topic.partitions().get(index));
+                PartitionInfo partition = topic.partitions().get(index);
+                if (partition.replicas().contains(broker.getId())) {
+                    visitor.accept(new PartitionId(topic.id(), index), partition);
+                }
             }
         }
     }

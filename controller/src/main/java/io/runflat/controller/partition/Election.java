@@ -70,9 +70,9 @@ final class Election {
     private final Map<Integer, Report> reports = new TreeMap<>();
 
     /** Outlives their reports, because a second restart overwrites the frame. */
-    private final Set<Integer> brokersWithDiscardedFrame = new HashSet<>();
+    private final List<Integer> brokersWithDiscardedFrame = new ArrayList<>();
 
-    private final Set<String> loggedWarnings = new HashSet<>();
+    private final List<String> loggedWarnings = new ArrayList<>();
 
     Election(PartitionId partitionId, int leaderEpoch, MetadataState state, PartitionControl partitions) {
         this.partitionId = partitionId;
@@ -96,7 +96,7 @@ final class Election {
                         Objects.requireNonNullElse(reply.waitedMs(), 0L),
                         Objects.requireNonNullElse(reply.markers(), List.of()),
                         Boolean.TRUE.equals(reply.wasInIsr())));
-        if (Boolean.TRUE.equals(reply.discardedFrame())) {
+        if (Boolean.TRUE.equals(reply.discardedFrame()) && !hasDiscardedFrame(brokerId)) {
             brokersWithDiscardedFrame.add(brokerId);
         }
     }
@@ -116,7 +116,7 @@ final class Election {
 
     /** Returns true at the first call with {@code warning}. */
     boolean markWarningLogged(String warning) {
-        return loggedWarnings.add(warning);
+        return !loggedWarnings.contains(warning) && loggedWarnings.add(warning);
     }
 
     String getPartitionName() {
