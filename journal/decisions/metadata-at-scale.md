@@ -76,6 +76,6 @@ With 100 ms, four cases of `ImpairmentTest` still failed. The target of 2% needs
 
 ## What remains
 
-- A shard still visits its own replicas once per second for retention and stalled commits, when a broker changes its condition, and for each position report.
+- A shard still visits its own replicas once per second for retention and stalled commits, and when a broker changes its condition.
 - A new active controller copies its state and builds the index, and a snapshot is encoded on its loop.
 - A log consists of about 30 objects, and a chunk in memory takes about 500 bytes of heap. 2 KiB needs logs that are closed while idle.

@@ -1,6 +1,5 @@
 package io.runflat.lifecycle;
 
-import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.Endpoint;
@@ -16,7 +15,7 @@ import io.runflat.control.protocol.ControllerServices;
 import io.runflat.control.protocol.Heartbeat;
 import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.transport.Transport;
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -308,9 +307,13 @@ public final class ControllerClient implements ControllerChannel {
                 return update;
             }
             List<ControllerMessage.LogItem> items = new ArrayList<>(update.items());
-            ByteBuffer joined = ByteBuffer.allocate(fragmentBytes + items.getFirst().bytes().length);
+            ByteBuffer joined =
+                    ByteBuffer.allocate(fragmentBytes + items.getFirst().bytes().length);
             fragments.forEach(joined::put);
-            items.set(0, items.getFirst().replaceBytes(joined.put(items.getFirst().bytes()).array()));
+            items.set(
+                    0,
+                    items.getFirst()
+                            .replaceBytes(joined.put(items.getFirst().bytes()).array()));
             fragments.clear();
             fragmentBytes = 0;
             return new ControllerMessage.MetadataUpdate(items);

@@ -19,9 +19,11 @@ import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -51,6 +53,7 @@ final class PositionReporter {
     private final int shardCount;
     private final Ticker.Task reportTask;
 
+    private final Set<Replica> recoveringReplicas = new LinkedHashSet<>();
     private final List<Replica> newVoters = new ArrayList<>();
 
     private Map<ElectionId, Long> startTimesMs = new HashMap<>();
@@ -85,6 +88,7 @@ final class PositionReporter {
         if (!state.getInfo().recovering()) {
             return;
         }
+        recoveringReplicas.add(replica);
         if (!state.getInfo().isInQuorumElection() || !state.wasInIsr()) {
             startReporting();
         } else if (startTimesMs.putIfAbsent(getElectionId(state), shard.getTimeMs()) == null) {
@@ -176,8 +180,10 @@ final class PositionReporter {
     }
 
     private Stream<ReplicaState> findRecoveringLogs(ClusterImage image) {
+        recoveringReplicas.removeIf(
+                replica -> replica.isClosed() || !replica.getInfo().recovering());
         return Stream.concat(
-                        replicas.values().stream().map(Replica::getState),
+                        recoveringReplicas.stream().map(Replica::getState),
                         isSearching ? findUnusedLogs(image) : Stream.empty())
                 .filter(PositionReporter::canReply);
     }
