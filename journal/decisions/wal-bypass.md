@@ -55,3 +55,5 @@ The command below had no leader change and no violation. The partitions that the
 bin/runflat bench run --rate 3000 --partitions 30 --controllers 1 --producers 2 --groups 2 --warm-up 8s --duration 80s --non-idempotent \
   --node-property storage.memory.bytes=33554432 --fault stall-all,node=1,at=3s,for=60s --replay-at 45s
 ```
+
+A second run, with `retries=0`, killed a follower during the bypass and the stalled broker during its backfill. It had no violation. Writes were refused or waited for the 13 s in which only one disk worked.

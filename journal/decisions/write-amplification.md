@@ -35,7 +35,7 @@ The machine was busy, so trust the bytes more than the latency. The benchmark ha
 
 The first GiB is still zero-filled, which is 0.5 and 0.33 of these ratios. Sparse files there would put every new broker's first commits 4 ms apart.
 
-The three brokers at 150,000/s were not measured again with this change.
+With sparse files, the three brokers at 150,000/s had a p99 of 1,253, 14,746 and 4,145 ms. These runs did not alternate with the others, and the disk was shared, so they show only that it remains the limit.
 
 ## Layouts
 
