@@ -7,6 +7,12 @@ import java.util.Arrays;
 final class LoadMeter {
     static final int INTERVAL_MS = 1_000;
 
+    /**
+     * The other threads count for at most as much as the shards. More is background work that would yield or end, such
+     * as compilation and compaction.
+     */
+    private static final int MAX_PROCESS_TO_SHARD_RATIO = 2;
+
     private final Clock clock;
 
     /** A peak outlasts {@link LateProbeWindow#RECENT_MS}, for which the late probes that it caused count. */
@@ -15,6 +21,7 @@ final class LoadMeter {
     private int nextIndex;
     private long lastTimeNanos;
     private long lastCpuNanos;
+    private long lastShardCpuNanos;
     private long lastClientBytes;
     private int cpuPercent;
 
@@ -24,15 +31,19 @@ final class LoadMeter {
         this.lastCpuNanos = clock.getProcessCpuNanos();
     }
 
-    /** Called every {@link #INTERVAL_MS} with the total of the produced and fetched bytes. */
-    void takeSample(long clientBytes) {
+    /** Called every {@link #INTERVAL_MS} with the totals since the start. */
+    void takeSample(long shardCpuNanos, long clientBytes) {
         long elapsedNanos = Math.max(1, clock.getMonotonicNanos() - lastTimeNanos);
         long cpuNanos = clock.getProcessCpuNanos() - lastCpuNanos;
-        cpuPercent = Math.clamp(100 * cpuNanos / (elapsedNanos * clock.getCoreCount()), 0, 100);
+        long shardNanos = Math.max(0, shardCpuNanos - lastShardCpuNanos);
+        long loadNanos =
+                Math.clamp(cpuNanos / clock.getCoreCount(), shardNanos, MAX_PROCESS_TO_SHARD_RATIO * shardNanos);
+        cpuPercent = Math.clamp(100 * loadNanos / elapsedNanos, 0, 100);
         clientBytesPerSecond[nextIndex] = (long) ((clientBytes - lastClientBytes) * 1e9 / elapsedNanos);
         nextIndex = (nextIndex + 1) % clientBytesPerSecond.length;
         lastTimeNanos += elapsedNanos;
         lastCpuNanos += cpuNanos;
+        lastShardCpuNanos = shardCpuNanos;
         lastClientBytes = clientBytes;
     }
 

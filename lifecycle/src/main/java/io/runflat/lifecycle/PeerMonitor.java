@@ -58,6 +58,7 @@ public final class PeerMonitor {
     private volatile Runnable unresponsivePeerListener = () -> {};
     private volatile Supplier<List<PartitionId>> stalledPartitionSupplier = List::of;
     private volatile LongSupplier clientBytesSupplier = () -> 0;
+    private volatile LongSupplier shardCpuSupplier = () -> 0;
     private @Nullable ScheduledTask probeTask;
     private ClusterImage peersImage = ClusterImage.EMPTY;
     private Peers peers = Peers.NONE;
@@ -117,6 +118,11 @@ public final class PeerMonitor {
         clientBytesSupplier = supplier;
     }
 
+    /** {@code supplier} must be thread-safe, and return the shards' CPU time in nanoseconds per usable thread. */
+    public void setShardCpuSupplier(LongSupplier supplier) {
+        shardCpuSupplier = supplier;
+    }
+
     public List<HealthReport.Peer> listPeerReports() {
         return links.values().stream().map(PeerLink::createReport).toList();
     }
@@ -146,7 +152,7 @@ public final class PeerMonitor {
             updatePeers();
         }
         if (elapsedMs % LoadMeter.INTERVAL_MS == 0) {
-            load.takeSample(clientBytesSupplier.getAsLong());
+            load.takeSample(shardCpuSupplier.getAsLong(), clientBytesSupplier.getAsLong());
         }
         updateIsolation();
     }

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * What a broker has measured about itself and its peers in the last seconds.
  *
  * @param schedulingDelay read only by release 0.3.0
- * @param loopUsagePercent the CPU time of the process, relative to its cores; from release 0.3.0, that of its busiest
- *     event loop
+ * @param loopUsagePercent the CPU time of the process, relative to its cores, but between once and twice the load of
+ *     its shards; from release 0.3.0, that of its busiest event loop
  * @param stalledPartitions partitions that it leads and that cannot commit, or null if there is none
  * @param controllerProbeAgeMs how long the active controller has answered heartbeats but no padded probe, or null if
  *     that is less than 1 s

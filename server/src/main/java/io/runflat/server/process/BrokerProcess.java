@@ -84,6 +84,7 @@ final class BrokerProcess extends NodeProcess {
         node.getLifecycle()
                 .getPeerMonitor()
                 .setClientBytesSupplier(() -> requests.getProducedBytes() + requests.getFetchedBytes());
+        node.getLifecycle().getPeerMonitor().setShardCpuSupplier(shardLoops.getFirst()::getMeanGroupCpuNanos);
         Components started = new Components(node, kafkaServer);
         monitor.ifPresent(metrics -> {
             metrics.addAllocator("log", logAllocator);

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 final class LoopGroup {
     private final List<LoopThread> threads;
     private final List<MovableExecutor> executors;
+    private final int usableThreadCount;
     private final LoopBalancer balancer;
     private final Promise<Boolean> terminationFuture = GlobalEventExecutor.INSTANCE.newPromise();
     private final AtomicInteger runningThreadCount;
@@ -26,6 +27,7 @@ final class LoopGroup {
         this.executors = threads.stream()
                 .map(_ -> new MovableExecutor(this, threads.getFirst()))
                 .toList();
+        this.usableThreadCount = Math.min(loopCount, maxThreadCount);
         this.balancer = new LoopBalancer(
                 loopCount, maxThreadCount, Ticker.systemTicker().nanoTime());
         this.runningThreadCount = new AtomicInteger(loopCount);
@@ -70,6 +72,10 @@ final class LoopGroup {
             closing = true;
             threads.forEach(LoopThread::wakeUp);
         }
+    }
+
+    long getMeanCpuNanos() {
+        return threads.stream().mapToLong(LoopThread::getCpuNanos).sum() / usableThreadCount;
     }
 
     boolean isClosing() {

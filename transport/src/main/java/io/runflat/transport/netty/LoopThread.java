@@ -10,6 +10,7 @@ import io.netty.util.concurrent.Ticker;
 import io.netty.util.internal.ThreadExecutorMap;
 import io.runflat.common.EventLoop;
 import java.lang.Thread.UncaughtExceptionHandler;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -64,6 +65,13 @@ final class LoopThread implements ThreadAwareExecutor, IoHandlerContext {
 
     IoHandler getIoHandler() {
         return ioHandler;
+    }
+
+    /** Returns 0 unless the thread runs. Call after its start. */
+    long getCpuNanos() {
+        return thread == null
+                ? 0
+                : Math.max(0, ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()));
     }
 
     /** Ends a wait for input. Thread-safe. */

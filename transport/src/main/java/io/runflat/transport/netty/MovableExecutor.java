@@ -183,6 +183,10 @@ final class MovableExecutor extends AbstractScheduledEventExecutor implements Io
         return this;
     }
 
+    LoopGroup getGroup() {
+        return group;
+    }
+
     /** Closes all loops of the group at once. */
     @Override
     public Future<?> shutdownGracefully(long quietPeriod, long timeout, TimeUnit unit) {

@@ -55,6 +55,11 @@ public final class NettyEventLoop extends ExecutorEventLoop {
         nettyLoop.addCycleEndTask(() -> runTask(task));
     }
 
+    /** Returns the CPU time of all loops that were started with this one, divided by the threads that they may use. */
+    public long getMeanGroupCpuNanos() {
+        return nettyLoop.getGroup().getMeanCpuNanos();
+    }
+
     public IoEventLoop getNettyLoop() {
         return nettyLoop;
     }
