@@ -34,6 +34,17 @@ the optimizing compiler took over half of a broker's samples. The middle column 
 
 The last column's probe was idempotent, so each log also had a producer row. Without it, the heap was 5.0 KiB.
 
+With 200,000 partitions, against release 0.3.0 in an earlier run of the same script: creation 22 s against 54, a broker kill 8.0 s against 9.3, the return of its leaderships 26 s against over 114,
+and a full restart 77 s, where 0.3.0 failed. One starved broker missed its heartbeats during that restart.
+
+## The controller benchmark
+
+`bench controller` with 12 brokers, 200,000 partitions and 512 MiB heaps, with all four processes on 2 otherwise idle cores: the full restart took 70 s before, and 53 and 55 s now. The whole run
+took 168 CPU-seconds before, and 137 and 135 now. The elections are 20 s of that restart, under a timeout of 120 s. The rest is the start of three JVMs, a session timeout of 10 s and the registrations.
+The compilers take two fifths of the controllers' CPU time, and the emulated brokers send two replies in three again, because their shared image lags.
+
+With 150 brokers on 4 cores, a crashed broker's 1,333 leaderships moved in 2.7 s. That includes the benchmark's own scan of all partitions for each broker's replies, so it does not test the target of 0.3 s.
+
 ## Gains of single changes
 
 | Change | Measure | Before | After |
