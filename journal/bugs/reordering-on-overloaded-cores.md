@@ -37,7 +37,18 @@ A flush waits for a blocked connection only if that has produced to the partitio
 One inversion is weak evidence for librdkafka; its trace and the absence of closes are the argument. Its median latency in equal runs fell from 28 to 6 ms, because forwarding ends at once.
 In one run, kafka-python closed 274 connections itself and retried no batch.
 
+A connection's first batch after an election now also waits for one poll of the former leader's sockets, up to about 50 ms.
+
+## What failed
+
+The hint made graceful stops worse. A stopping broker took no further request while it answered the pending ones. librdkafka followed the hint in one of those responses, and retried the blocked
+request behind a later batch: 1 inversion in 18 stops. The broker now serves such a connection until it is idle, and kafka-python until it closes, for up to 2 s. Then 54 stops under two librdkafka producers had no inversion.
+
+The first version also throttled kafka-python, to make it idle, and closed after 20 ignored bytes. One `flush()` then hung for over 60 s with no request in flight. By its source, a throttled connection has an infinite
+`connection_delay`, so nothing wakes the sender when the throttle time ends. Only a stopping broker still throttles it. The measurements above are of that first version.
+The final one stored 47,259 records of kafka-python and 12,440 of librdkafka once and in order, through 160 handovers and 27 stops.
+
 ## What remains
 
-- A stopping broker must close. kafka-python then stores a batch twice if it reads the response over 100 ms late. TCP does not show whether an application has read its input.
+- A stopping broker must close eventually. kafka-python then stores a batch twice if it has not read the last response. TCP does not show whether an application has read its input.
 - Brokers of 0.3.0 reject an uncommitted batch with `NOT_LEADER_OR_FOLLOWER`, which librdkafka retries even with `retries=0`, and cannot acknowledge a forwarded one. An upgraded peer cannot change that.

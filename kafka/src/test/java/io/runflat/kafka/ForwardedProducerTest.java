@@ -5,6 +5,7 @@ import static io.runflat.kafka.TestRequests.createProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.kafka.connection.MetadataRefreshTrigger;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -12,6 +13,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A producer whose batches are forwarded learns of their leader. */
 class ForwardedProducerTest extends ProduceFixture {
@@ -80,9 +82,9 @@ class ForwardedProducerTest extends ProduceFixture {
         client.clientId = clientId;
         client.nextCorrelationId = firstCorrelationId;
         partition.forwardsBatches = true;
-        for (int value = 1; value <= 3; value++) {
-            assertThat(produceValue(value).throttleTimeMs()).isEqualTo(MetadataRefreshTrigger.THROTTLE_TIME_MS);
-            broker.scheduler.runForMs(90);
+        for (int value = 1; value <= 30; value++) {
+            assertThat(produceValue(value).throttleTimeMs()).isZero();
+            broker.scheduler.runForMs(5);
             assertThat(client.getUnparsedByteCount()).isZero();
             assertThat(client.isClosedWithin(5_000)).isFalse();
             assertThat(client.getUnparsedByteCount()).isOne();
@@ -90,13 +92,49 @@ class ForwardedProducerTest extends ProduceFixture {
     }
 
     @Test
-    void closesAConnectionThatIgnoresTwentyUnexpectedBytes() {
-        client.nextCorrelationId = 1;
+    void throttlesKafkaPythonOnlyWhileTheBrokerStops() {
+        client.clientId = "kafka-python";
         partition.forwardsBatches = true;
-        for (int value = 0; value <= 20; value++) {
-            produceValue(value + 1);
-            assertThat(client.isClosedWithin(500)).isEqualTo(value == 20);
+        assertThat(produceValue(1).throttleTimeMs()).isZero();
+        var _ = broker.server.drainConnections();
+
+        assertThat(produceValue(2).throttleTimeMs()).isEqualTo(MetadataRefreshTrigger.THROTTLE_TIME_MS);
+        assertThat(client.isClosedWithin(2_200)).isTrue();
+    }
+
+    @Test
+    void stoppingBrokerServesLibrdkafkaUntilItHasFollowedTheHint() {
+        client.callApi(
+                new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2"),
+                3,
+                ApiVersionsResponseData.class);
+        partition.forwardsBatches = true;
+        produceValue(1);
+        CompletableFuture<Void> drain = broker.server.drainConnections();
+        for (int value = 2; value <= 10; value++) {
+            broker.scheduler.runForMs(80);
+            produceValue(value);
         }
+
+        assertThat(partition.batches).hasSize(10);
+        assertThat(client.isClosedWithin(120)).isTrue();
+        assertThat(drain).isDone();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stoppingBrokerWaitsTwoSecondsForKafkaPythonToClose(boolean isClientClosing) {
+        client.clientId = "kafka-python";
+        produceValue(1);
+        CompletableFuture<Void> drain = broker.server.drainConnections();
+        assertThat(client.isClosedWithin(1_900)).isFalse();
+        assertThat(client.getUnparsedByteCount()).isOne();
+        if (isClientClosing) {
+            var _ = client.channel.close();
+        }
+        broker.scheduler.runForMs(isClientClosing ? 20 : 120);
+
+        assertThat(drain).isDone();
     }
 
     private ProduceResponseData produceValue(int value) {

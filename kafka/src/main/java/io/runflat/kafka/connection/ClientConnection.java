@@ -46,6 +46,7 @@ public final class ClientConnection {
     private Runnable closeListener = () -> {};
     private volatile boolean hasProducedWithoutAcks;
     private ClientSoftware producerSoftware = ClientSoftware.OTHER;
+    private volatile boolean brokerStopping;
     private boolean draining;
     private boolean closed;
 
@@ -267,6 +268,15 @@ public final class ClientConnection {
 
     Object getConnectionKey() {
         return connectionKey;
+    }
+
+    void markBrokerStopping() {
+        brokerStopping = true;
+    }
+
+    /** Thread-safe. */
+    public boolean isBrokerStopping() {
+        return brokerStopping;
     }
 
     void markDraining() {

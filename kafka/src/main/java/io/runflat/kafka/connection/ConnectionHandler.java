@@ -179,6 +179,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
     public CompletableFuture<Void> closeForShutdown() {
         CompletableFuture<Void> completion = new CompletableFuture<>();
         loop.execute(() -> {
+            connection.markBrokerStopping();
             boolean mayReverseRetries =
                     connection.getProducerSoftware().createProfile().reversesRetries()
                             || (!metadataRefreshTrigger.hasFetched()
@@ -187,8 +188,11 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
                                             .reversesRetries());
             if (mayReverseRetries || connection.getActivity().hasForwardedBatch()) {
                 lingeringClose.recordResponse();
-                var _ = lingeringClose
-                        .start(metadataRefreshTrigger.hasProduced())
+                ClientSoftware software = connection.getProducerSoftware();
+                boolean canDepart = software == ClientSoftware.LIBRDKAFKA || software.closesAtUnexpectedInput();
+                var _ = (canDepart
+                                ? lingeringClose.startAfterDeparture()
+                                : lingeringClose.start(metadataRefreshTrigger.hasProduced()))
                         .thenRun(() -> completion.complete(null));
                 loop.scheduleMs(LingeringClose.TIMEOUT_MS, () -> completion.complete(null));
             } else {

@@ -19,6 +19,9 @@ final class LingeringClose {
     /** kafka-python discards the responses that it reads together with the end of the stream. */
     private static final long LAST_RESPONSE_WAIT_MS = 100;
 
+    /** Leaves half of {@link #TIMEOUT_MS} for the close of a client that stays. */
+    private static final long DEPARTURE_TIMEOUT_MS = TIMEOUT_MS / 2;
+
     private static final long POLL_INTERVAL_MS = 10;
 
     private final ClientConnection connection;
@@ -26,6 +29,7 @@ final class LingeringClose {
     private final Runnable resumeListener;
     private final EventLoop loop;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
+    private boolean awaitsDeparture;
     private boolean started;
     private long lastResponseTimeMs;
 
@@ -39,6 +43,11 @@ final class LingeringClose {
 
     boolean isStarted() {
         return started;
+    }
+
+    /** Returns whether {@link #recordResponse} must be called for each response. */
+    boolean needsResponseTimes() {
+        return started || awaitsDeparture;
     }
 
     boolean blocksRequests() {
@@ -60,6 +69,32 @@ final class LingeringClose {
             }
         }
         return completion;
+    }
+
+    /**
+     * Like {@link #start}, but serves the producer until it has left for the leaders of its partitions. librdkafka
+     * would follow a leader hint ahead of a blocked request, and kafka-python may not have read the last response.
+     */
+    CompletableFuture<Void> startAfterDeparture() {
+        awaitsDeparture = true;
+        awaitDeparture(loop.getClock().getMonotonicMs() + DEPARTURE_TIMEOUT_MS);
+        return completion;
+    }
+
+    private void awaitDeparture(long deadlineMs) {
+        long nowMs = loop.getClock().getMonotonicMs();
+        boolean isIdle = responses.isEmpty()
+                && responses.getUnsentBytes() == 0
+                && nowMs - lastResponseTimeMs >= LAST_RESPONSE_WAIT_MS;
+        boolean closesItself = connection.getProducerSoftware().closesAtUnexpectedInput();
+        if (started || nowMs >= deadlineMs || !connection.getChannel().isOpen() || (isIdle && !closesItself)) {
+            var _ = start(true);
+            return;
+        }
+        if (isIdle) {
+            responses.writeFirstByte();
+        }
+        loop.scheduleMs(POLL_INTERVAL_MS, () -> awaitDeparture(deadlineMs));
     }
 
     private void closeOutputWhenIdle() {

@@ -25,8 +25,8 @@ public final class MetadataRefreshTrigger {
     /** Keeps the client of a forwarded batch from sending until it has seen the close. */
     public static final int THROTTLE_TIME_MS = 2 * TRANSIT_TIME_MS;
 
-    /** A client that has ignored this many unexpected bytes is not kafka-python, or is always late. */
-    private static final int MAX_UNEXPECTED_BYTE_COUNT = 20;
+    /** A client that takes longer to read a response gets another byte after its next one. */
+    private static final long UNEXPECTED_BYTE_DELAY_MS = 10;
 
     /**
      * A client that lost its connections to all healthy brokers at once would send the refresh to the unresponsive one.
@@ -41,7 +41,7 @@ public final class MetadataRefreshTrigger {
     private final EventLoop loop;
     private final LingeringClose lingeringClose;
     private @Nullable ScheduledTask unexpectedByteTask;
-    private int unexpectedByteCount;
+
     private boolean closeScheduled;
     private boolean hasFetched;
     private boolean hasProduced;
@@ -52,6 +52,14 @@ public final class MetadataRefreshTrigger {
         this.connection = connection;
         this.responses = responses;
         this.loop = connection.getShard().getLoop();
+    }
+
+    /**
+     * Returns whether the responses to a forwarded producer carry {@link #THROTTLE_TIME_MS}. kafka-python has no timer
+     * for the end of a throttle time, so its last batches would wait until they expire, unless the broker stops.
+     */
+    public static boolean shouldThrottle(ClientSoftware software, boolean isBrokerStopping) {
+        return software != ClientSoftware.LIBRDKAFKA && (isBrokerStopping || !software.closesAtUnexpectedInput());
     }
 
     void recordRequest(short apiKey) {
@@ -87,18 +95,18 @@ public final class MetadataRefreshTrigger {
 
     void onResponseSent() {
         boolean hasForwardedBatch = connection.getActivity().hasForwardedBatch();
-        if (hasForwardedBatch || lingeringClose.isStarted()) {
+        if (hasForwardedBatch || lingeringClose.needsResponseTimes()) {
             lingeringClose.recordResponse();
         }
         ClientSoftware software = connection.getProducerSoftware();
         if (!hasForwardedBatch || closeScheduled || software == ClientSoftware.LIBRDKAFKA) {
             return;
         }
-        if (software.closesAtUnexpectedInput() && unexpectedByteCount < MAX_UNEXPECTED_BYTE_COUNT) {
+        if (software.closesAtUnexpectedInput()) {
             if (unexpectedByteTask != null) {
                 unexpectedByteTask.cancel();
             }
-            unexpectedByteTask = loop.scheduleMs(TRANSIT_TIME_MS, this::writeUnexpectedByte);
+            unexpectedByteTask = loop.scheduleMs(UNEXPECTED_BYTE_DELAY_MS, this::writeUnexpectedByte);
         } else {
             closeScheduled = true;
             loop.scheduleMs(TRANSIT_TIME_MS, this::closeAfterBacklog);
@@ -112,7 +120,7 @@ public final class MetadataRefreshTrigger {
                 && !lingeringClose.isStarted()
                 && connection.getChannel().isOpen()) {
             CodeProbes.recordHit("kafka.unexpected_byte_written");
-            unexpectedByteCount++;
+
             responses.writeFirstByte();
         }
     }

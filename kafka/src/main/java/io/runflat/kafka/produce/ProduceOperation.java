@@ -221,7 +221,9 @@ final class ProduceOperation {
         }
         Errors error = lastError;
         ClientActivity activity = request.getConnection().getActivity();
-        if (activity.hasForwardedBatch() && software != ClientSoftware.LIBRDKAFKA) {
+        if (activity.hasForwardedBatch()
+                && MetadataRefreshTrigger.shouldThrottle(
+                        software, request.getConnection().isBrokerStopping())) {
             response.setThrottleTimeMs(Math.max(response.getThrottleTimeMs(), MetadataRefreshTrigger.THROTTLE_TIME_MS));
         }
         if (error != null && !activity.isOutputClosed()) {
