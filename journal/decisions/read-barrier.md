@@ -55,7 +55,8 @@ Three brokers of two cores, 300 partitions, three groups, 25,000 keyed messages/
 | Small ranges retained until encoding, instead of copied twice | 98.7 and 95.5, against the same. Rejected | The same |
 | Encoding without Kafka's classes | Not built. Building, measuring and encoding a response, with its copy, are 2.8% of the samples | One profile |
 
-With shards that share a thread, one profile of 8 s puts three groups at 8.1 µs per message in Java and at most 3.9 µs in `writev`, without their reads and wake-ups. Of the former, reading
+Three groups now cost 12 µs per message (68.4 against 56.2 without a group, one run each), from 27 plus 28 for the confirmation. That includes the gain of shards that share a thread.
+One profile of 8 s puts three groups at 8.1 µs per message in Java and at most 3.9 µs in `writev`, without their reads and wake-ups. Of the former, reading
 the partitions takes 3.3, encoding 1.8, applying requests 1.0 and scheduling visits 0.8. Each result still allocates about ten objects.
 
 With a Java consumer at the tail, none of 4,320 readings of `currentLag` was negative or missing. With librdkafka, all 5,638 lag statistics were known, and 3,340 EOF events had the consumer's offset.
