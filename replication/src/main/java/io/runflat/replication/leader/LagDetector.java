@@ -12,7 +12,10 @@ final class LagDetector {
      */
     static final long CREATION_TIMEOUT_MS = 10_000;
 
-    /** How much longer than the timeout a follower that cannot be removed may lag before writes are rejected. */
+    /**
+     * How much longer than the timeout a follower may lag before it no longer counts for accepting writes. With quorum
+     * commit, it is removed only then.
+     */
     static final long UNAVAILABLE_DELAY_MS = 750;
 
     /** A follower with more lag is sent no consumers, since it would delay them or lack their positions. */
