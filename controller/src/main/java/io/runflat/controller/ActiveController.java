@@ -55,6 +55,7 @@ import io.runflat.controller.validation.RejectionException;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.transport.Transport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -378,7 +379,21 @@ final class ActiveController {
         ElectLeadersRequest.Response response = new ElectLeadersRequest.Response(request.targets().stream()
                 .map(target -> electLeader(request, target))
                 .toList());
-        return () -> preferredElections.haveHandoversEnded(request) ? response : null;
+        if (request.type() != ElectLeadersRequest.Type.PREFERRED || request.dryRun()) {
+            return () -> response;
+        }
+        return () -> {
+            List<ElectLeadersRequest.Result> results = new ArrayList<>();
+            for (int index = 0; index < request.targets().size(); index++) {
+                ElectLeadersRequest.Result result = preferredElections.findFinalResult(
+                        request.targets().get(index), response.results().get(index));
+                if (result == null) {
+                    return null;
+                }
+                results.add(result);
+            }
+            return new ElectLeadersRequest.Response(results);
+        };
     }
 
     private ElectLeadersRequest.Result electLeader(ElectLeadersRequest request, ElectLeadersRequest.Target target) {

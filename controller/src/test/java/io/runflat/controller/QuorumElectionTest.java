@@ -18,7 +18,10 @@ import io.runflat.metadata.CommitRule;
 import io.runflat.metadata.PartitionInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A partition with the default {@code commit.rule=quorum} on brokers 1 to 3, which broker 1 leads. */
 class QuorumElectionTest {
@@ -165,7 +168,7 @@ class QuorumElectionTest {
 
     @Test
     void handoverTimeoutStartsElectionThatWaitsForTheTarget() {
-        startHandoverFromSecondBroker();
+        var _ = startHandoverFromSecondBroker();
         cluster.waitUntil(() -> getPartition().recovering(), 500);
         reportOffset(2, 12);
         reportOffset(3, 10);
@@ -175,9 +178,36 @@ class QuorumElectionTest {
         assertThat(getPartition().isr()).containsExactlyInAnyOrder(1, 2, 3);
     }
 
+    @ParameterizedTest
+    @CsvSource({"10, 1, NONE", "9, 3, PREFERRED_LEADER_NOT_AVAILABLE"})
+    void preferredElectionSucceedsOnlyIfThePreferredReplicaLeads(
+            long offset, int expectedLeader, ControllerError expectedError) {
+        var response = startHandoverFromSecondBroker();
+        cluster.waitUntil(() -> getPartition().recovering(), 500);
+        reportOffset(1, offset);
+        reportOffset(3, 10);
+        cluster.waitUntil(response::isDone, 1_000);
+
+        assertThat(getPartition().leader()).isEqualTo(expectedLeader);
+        assertThat(response.join().results().getFirst().outcome().error()).isEqualTo(expectedError);
+    }
+
+    @Test
+    void rejectsPreferredElectionDuringAnElection() {
+        var _ = startHandoverFromSecondBroker();
+        cluster.waitUntil(() -> getPartition().recovering(), 500);
+        var target = new ElectLeadersRequest.Target(partitionId, getPartition().leaderEpoch());
+
+        var response =
+                cluster.send(new ElectLeadersRequest(ElectLeadersRequest.Type.PREFERRED, List.of(target), false));
+
+        assertThat(response.results().getFirst().outcome().error())
+                .isEqualTo(ControllerError.PREFERRED_LEADER_NOT_AVAILABLE);
+    }
+
     @Test
     void electsPreviousLeaderIfTheTargetDoesNotReply() {
-        startHandoverFromSecondBroker();
+        var _ = startHandoverFromSecondBroker();
         cluster.waitUntil(() -> getPartition().recovering(), 500);
         reportOffset(2, 12);
         reportOffset(3, 10);
@@ -290,14 +320,14 @@ class QuorumElectionTest {
                 .containsExactly(Outcome.SUCCESS, Outcome.SUCCESS);
     }
 
-    private void startHandoverFromSecondBroker() {
+    private CompletableFuture<ElectLeadersRequest.Response> startHandoverFromSecondBroker() {
         cluster.crashBroker(1);
         reportOffset(2, 10);
         reportOffset(3, 10);
         cluster.restartBroker(1);
         cluster.changeIsr(partitionId, 1, 2, 3);
         var target = new ElectLeadersRequest.Target(partitionId, getPartition().leaderEpoch());
-        var _ = cluster.sendAsync(new ElectLeadersRequest(ElectLeadersRequest.Type.PREFERRED, List.of(target), false));
+        return cluster.sendAsync(new ElectLeadersRequest(ElectLeadersRequest.Type.PREFERRED, List.of(target), false));
     }
 
     private Outcome deleteTopic() {

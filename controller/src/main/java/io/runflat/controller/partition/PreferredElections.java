@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands leadership back to the preferred replicas, on request or in paced batches. A broker's batches start with one
@@ -128,6 +129,11 @@ public final class PreferredElections {
             throw new RejectionException(
                     ControllerError.ELECTION_NOT_NEEDED, "Preferred replica " + preferred + " leads");
         }
+        if (partition.recovering()) {
+            throw new RejectionException(
+                    ControllerError.PREFERRED_LEADER_NOT_AVAILABLE,
+                    "Preferred replica " + preferred + " cannot take over while an election is in progress");
+        }
         if (!isHealthyIsrMember(partition, preferred)) {
             throw new RejectionException(
                     ControllerError.PREFERRED_LEADER_NOT_AVAILABLE,
@@ -140,13 +146,28 @@ public final class PreferredElections {
         return new ElectLeadersRequest.Result(Outcome.SUCCESS, preferred, false, List.of());
     }
 
-    public boolean haveHandoversEnded(ElectLeadersRequest request) {
-        return request.targets().stream().allMatch(target -> {
-            PartitionInfo partition = state.findPartition(target.partitionId());
-            return partition == null
-                    || partition.handoverTarget() == NO_BROKER
-                    || partition.leaderEpoch() != target.leaderEpoch();
-        });
+    /**
+     * Returns null while the handover that {@code started} describes, or the election after its timeout, can succeed.
+     */
+    public ElectLeadersRequest.@Nullable Result findFinalResult(
+            ElectLeadersRequest.Target target, ElectLeadersRequest.Result started) {
+        PartitionInfo partition = state.findPartition(target.partitionId());
+        int preferred = started.leader();
+        if (!started.outcome().isSuccess() || (partition != null && partition.leader() == preferred)) {
+            return started;
+        }
+        if (partition == null) {
+            return ElectLeadersRequest.Result.createRejection(
+                    new Outcome(ControllerError.UNKNOWN_TOPIC_ID, "The topic was deleted during the handover"));
+        }
+        boolean isPending = partition.recovering()
+                ? isHealthyIsrMember(partition, preferred)
+                : partition.handoverTarget() != NO_BROKER && partition.leaderEpoch() == target.leaderEpoch();
+        return isPending
+                ? null
+                : ElectLeadersRequest.Result.createRejection(new Outcome(
+                        ControllerError.PREFERRED_LEADER_NOT_AVAILABLE,
+                        "The handover to preferred replica " + preferred + " ended with leader " + partition.leader()));
     }
 
     private boolean isHealthyIsrMember(PartitionInfo partition, int brokerId) {
