@@ -48,6 +48,8 @@ The first version also throttled kafka-python, to make it idle, and closed after
 `connection_delay`, so nothing wakes the sender when the throttle time ends. Only a stopping broker still throttles it. The measurements above are of that first version.
 The final one stored 47,259 records of kafka-python and 12,440 of librdkafka once and in order, through 160 handovers and 27 stops.
 
+A flush also awaited a peer that was fenced at its start, and so was never asked. If that peer returned meanwhile, each first batch waited for its whole timeout. The simulator found it.
+
 ## What remains
 
 - A stopping broker must close eventually. kafka-python then stores a batch twice if it has not read the last response. TCP does not show whether an application has read its input.

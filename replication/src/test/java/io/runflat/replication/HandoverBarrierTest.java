@@ -104,6 +104,35 @@ class HandoverBarrierTest {
     }
 
     @Test
+    void peerThatWasFencedAtTheStartOfAFlushIsNotAwaitedAfterItsReturn() {
+        electLeader(3);
+        cluster.getBroker(3).fenced = true;
+        cluster.electLeader(2, List.of(1, 2));
+        delayInput();
+        AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
+        cluster.scheduler.runForMs(200);
+        cluster.getBroker(3).fenced = false;
+        cluster.publishImage();
+        readFirstBatch();
+        cluster.scheduler.runForMs(200);
+
+        assertThat(second.baseOffset).isEqualTo(2);
+    }
+
+    /** After a timeout, the client would retry on a new connection, whose first batch would wait again. */
+    @Test
+    void firstBatchWaitsForAtMostHalfOfItsTimeout() {
+        electLeader(2);
+        delayInput();
+        AppendResult first = leader.appendFromClient(1, CONNECTION_ID);
+        cluster.scheduler.runForMs(14_900);
+        assertThat(first.isDone()).isFalse();
+        cluster.scheduler.runForMs(200);
+
+        assertThat(first.baseOffset).isEqualTo(1);
+    }
+
+    @Test
     @ExpectedToFail(value = "handover-during-upgrade", withExceptions = AssertionError.class)
     void uncommittedBatchIsStoredOnceByALeaderOfProtocolVersion3() {
         cluster.network.setProtocolVersion(3);

@@ -109,13 +109,14 @@ final class HandoverBarrier {
     /** One flush at a time serves all connections. A peer that does not respond forwards no old batch either. */
     private void startFlush() {
         CodeProbes.recordHit("replication.former_leaders_flushed");
-        Set<Integer> peerIds = new HashSet<>(peerTimesMs.keySet());
+        Set<Integer> peerIds = new HashSet<>();
         awaitedPeerIds = peerIds;
         flushStartMs = shard.getTimeMs();
         int leaderEpoch = electionEpoch;
         for (int peerId : peerTimesMs.keySet()) {
             BrokerInfo peer = shard.findBroker(peerId);
             if (peer != null && !peer.fenced()) {
+                peerIds.add(peerId);
                 clients.getClient(peer, replica.getId())
                         .sendWhenReady(requestId -> new Flush(requestId, replica.getId(), leaderEpoch), () -> {
                             peerIds.remove(peerId);

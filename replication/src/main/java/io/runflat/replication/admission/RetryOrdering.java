@@ -185,11 +185,12 @@ final class RetryOrdering {
         return batch.canWait(LONG_WAIT_MS) ? Wait.PREDECESSOR : new Reject(PartitionError.EARLIER_BATCH_REJECTED);
     }
 
+    /** A client that timed out would retry on a new connection, whose first batch would wait again. */
     private boolean mustWaitForFormerLeaders(IncomingBatch batch) {
         return batch.origin != null
                 && batch.isForwardable()
                 && barrier.mustWait(batch.origin.client(), batch.arrivalTimeMs)
-                && batch.canWait(LONG_WAIT_MS);
+                && batch.canWait(Math.min(LONG_WAIT_MS, batch.timeoutMs / 2));
     }
 
     void adoptRetryOrder(IncomingBatch batch) {
