@@ -41,8 +41,18 @@ The second pair has the [demotion rule](../../docs/broker-health.md) that leaves
 | A crash | Led | 831, 305 | 244, 442 |
 | | Led: longest produce gap | 251, 492 | 299, 672 |
 
-**The target of 30 ms is missed by 3 to 9 ms.** Followed partitions are no longer slower than those without a replica on the broker, so the rest is not the
+**On these brokers, the target of 30 ms is missed by 3 to 9 ms.** Followed partitions are no longer slower than those without a replica on the broker, so the rest is not the
 commit rule. Each window also contains that broker's leaderships moving away, on brokers of one core. The p99 of 831 ms did not recur in the later runs and is not explained.
+
+Three brokers of two cores **meet that target**. One run each had the same load, both kinds of pauses on broker 1 in a row, and then the cluster's first crash:
+
+| Fault | Figure in ms | `quorum` | `all` |
+|---|---|---|---|
+| None | p99 | 14 | 12 |
+| Pauses of 140 to 410 ms | p99 of followed partitions | **18** | 285 |
+| Pauses of 100 to 200 ms | The same | **15** | 319 |
+| A crash | The same | 41 | 106 |
+| | Longest produce gap of led partitions | 410 | 248 |
 
 A leader and one of its followers were killed together and started 4 s later, with `--partitions 60 --replica-assignment 1:2:3,4:5:6 --rate 5000
 --fault kill,node=1+2,at=2s,for=4s`. In one run each, the longest produce gap was **7.7 s with `quorum`**, which waited for their return, and **0.8 s with `all`**, which used substitutes.
@@ -52,7 +62,7 @@ Packet loss was not measured, because the kernel had no `netem`.
 
 ### A leader's crash
 
-**The target of 300 ms is missed by both rules on brokers of one core.** Eleven further crashes under `quorum` had longest gaps of 266 to 602 ms. A cluster's first one was
+**The target of 300 ms is missed by `quorum`.** `all` missed it in one of the three runs above. On brokers of one core, eleven further crashes under `quorum` had longest gaps of 266 to 602 ms. A cluster's first one was
 always its slowest. Temporary log lines gave these times in ms, from the controller's decision to fence:
 
 | Variant | Crash | Followers are fenced | Leaders are elected | Markers commit | Longest gap |
