@@ -19,14 +19,44 @@ Quorum commit removes the reason for most of it. A slow follower delays no commi
 | Tokens alone handle load | A broker with twice the median traffic is exempt from `slow_network` | With tokens alone, each bulk load costs a demotion, and then a real fault waits up to 10 minutes. Probes cannot tell the two apart |
 | One token at least | Two | With one, any demotion leaves a cluster of up to 19 brokers without protection for 10 minutes |
 | 125% of the preferred leader count | No count | With every partition on 1:2:3, the followers prefer none, and nothing would move in an idle cluster |
-| 70% event loop load | 85% of the process's cores, including the estimated cost of the moves | Shards share threads until they are busy, so a loop's load says nothing about spare capacity |
+| 70% event loop load | 85% of the process's cores, without background work, and with the estimated cost of the moves | Shards share threads until they are busy, so one loop's load says nothing about spare capacity |
 | 60 s to recover | 20 s, doubling | As before. The tokens already bound the rate |
 
 The exemption has a floor of 10 MB/s. Without it, a lossy broker that leads the only busy partition would never be demoted. Below the floor, a saturated slow link is demoted, at most twice in 10 minutes.
 
 Remembering the highest traffic that any broker has carried without delay was considered instead of the median. A load that starts together with a fault would then be exempt for ever.
 
-The scheduling delay only named the cause. A paused process sends no probes, so the asymmetry of its links names it too, and the 25 ms timer on each event loop is gone.
+The scheduling delay only named the cause. A paused process sends no probes, so the asymmetry of its links names it too, and the 25 ms timer on each event loop is gone. `Ticker`, `SocketPollTracker` and the loop metrics now share one `LoopDelaySampler`. `DelayProbe` keeps its timer, because the background budget needs a sample every 8 ms during appends.
+
+## Measurements
+
+```sh
+bin/runflat bench run --controllers 1 --payload json --skip-read-back --groups 1 --brokers 6 --broker-cores 1 --cpus 22-31 --partitions 120 \
+  --rate 6000 --warm-up 14s --duration 20s --fault slow-cpu,node=1,at=1s,for=18s --window late,node=1,at=9s,for=10s
+```
+
+Each row is one run, and passed its checks. The runs below 6,000 messages/s shared five busy CPUs, without pinning. *Moved* is the end of the last second whose p99 showed the fault.
+
+| Fault of one broker | Messages/s | Load of a receiver | Moved after, s |
+|---|---|---|---|
+| `long-pauses` | 6,000 | Process CPU below 80%, a round every 4 s | 11 |
+| `slow-cpu` | 6,000 | Process CPU below 85%, a round every 2 s | 6. The first round moved none of 23 partitions |
+| `slow-cpu` | 6,000 | At most twice the shards' CPU time | 3, in the first round |
+| `jitter` | 6,000 | The same | 5, in the first round |
+| `short-pauses` | 600 | The same | 4 |
+| `long-pauses` | 600 | The same | 6 |
+
+The process's CPU time was the wrong measure: receivers with a p99 of 12 ms counted as full. They had one core and had run for 20 s, so the likely cause is compilation; it was not profiled. Compaction would look the same, and would not end. The factor of two is an estimate.
+
+| Fault | Before | After |
+|---|---|---|
+| `jitter` on all six for 58 s, 300 messages/s | No demotion | No demotion, and none at 6,000 messages/s for 18 s |
+| `long-pauses`, `short-pauses` and `slow-cpu` on all six, about 20 s each | Not run | No demotion |
+| `jitter` on four brokers in turn, 18 s each | 4 demotions, each with ISR removals and substitutes | 2 demotions, no ISR removal. The other two brokers kept their leaderships |
+| 3% loss on one of three idle brokers, in network namespaces | Not run | Moved after 2.9 s, twice. With the loss then on all links, it was restored, and a new topic had three ISR members |
+| `--scenario SLOW_NETWORK`, 400 seeds | Not run | All 214 outliers moved within 5 s, and 186 uniform faults demoted none |
+
+Even jitter did not reproduce the original rotation, so only the moving fault shows a difference. A network delay was tested only in the simulator, because the kernel had no `netem`. The exemption for a bulk load has unit tests only.
 
 ## Cost
 
@@ -41,3 +71,5 @@ The scheduling delay only named the cause. A paused process sends no probes, so 
 The choice of a leader compared only the conditions of single replicas, and at most a third of the brokers are demoted. Now a member that reaches k healthy disks precedes one that does not, once a link has been down for 600 ms. Without a failed link all members have the same count, so nothing else changes.
 
 A degraded replica can win that way. It then needs its unreachable peer in the ISR, so a degraded leader no longer precedes an unreachable follower there.
+
+On real processes, a partition on [4, 2, 3] committed again within 3 s of a split of six brokers into halves. With the link 1-3 down and broker 2's disk stalled, the longest acknowledgment took 1.2 s.
