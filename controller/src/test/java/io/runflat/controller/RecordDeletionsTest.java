@@ -76,11 +76,17 @@ class RecordDeletionsTest {
         cluster.send(new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, List.of(target), false));
         int epoch = getPartition().leaderEpoch();
 
-        assertThat(deleteRecords(partitionId, epoch, 15)).isEqualTo(ControllerError.NONE);
+        assertThat(deleteRecords(partitionId, epoch, 15))
+                .as("while the replaced ISR may serve")
+                .isEqualTo(ControllerError.TIMED_OUT);
 
         assertThat(List.of(new LogPosition(0, 20), new LogPosition(epoch, 20)))
                 .map(getPartition().deletedPrefixes()::findEndOffsetInLastEpoch)
                 .containsExactly(10L, 15L);
+
+        List.of(1, 2).forEach(cluster::restartBroker);
+        cluster.scheduler.runForMs(5_000);
+        assertThat(deleteRecords(partitionId, getPartition().leaderEpoch(), 15)).isEqualTo(ControllerError.NONE);
     }
 
     @Test

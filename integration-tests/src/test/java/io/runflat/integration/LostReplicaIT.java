@@ -1,9 +1,11 @@
 package io.runflat.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
 import io.runflat.local.LocalFiles;
+import io.runflat.local.Waits;
 import io.runflat.local.cluster.ClusterOptions;
 import io.runflat.local.cluster.LocalCluster;
 import java.nio.charset.StandardCharsets;
@@ -17,6 +19,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DeleteRecordsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -24,6 +27,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterEach;
@@ -212,10 +216,17 @@ class LostReplicaIT {
         commands.runCommand(0, "partition", "force-election", "--topic=" + TOPIC, "--yes");
         clients.produceValues(TOPIC, List.of("first", "second"), Map.of());
         try (Admin admin = clients.createAdmin()) {
-            admin.deleteRecords(Map.of(new TopicPartition(TOPIC, 0), RecordsToDelete.beforeOffset(3)))
-                    .all()
-                    .get();
+            var deletion = admin.deleteRecords(
+                    Map.of(new TopicPartition(TOPIC, 0), RecordsToDelete.beforeOffset(3)),
+                    new DeleteRecordsOptions().timeoutMs(5_000));
+            assertThatThrownBy(deletion.all()::get)
+                    .as("while the replaced ISR may serve")
+                    .hasCauseInstanceOf(TimeoutException.class);
         }
+        assertThat(Waits.waitUntil(
+                        JavaClients.TIMEOUT, () -> clients.readTopic(TOPIC).isEmpty()))
+                .as("the leader has applied the stored deletion")
+                .isTrue();
 
         cluster.startAllNodes();
         commands.waitUntilHealthy();

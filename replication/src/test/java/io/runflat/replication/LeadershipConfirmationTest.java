@@ -35,6 +35,18 @@ class LeadershipConfirmationTest {
     }
 
     @Test
+    void leaseThatIsShorterThanAnEarlierOneCountsFromItsOwnStart() {
+        leader.grantLease(4_000);
+        cluster.scheduler.runForMs(10);
+        long timeNanos = leader.process.getMonotonicNanos();
+        assertThat(leader.hasLeaseFromAfter(timeNanos)).isFalse();
+
+        leader.grantLease(1_000);
+
+        assertThat(leader.hasLeaseFromAfter(timeNanos)).isTrue();
+    }
+
+    @Test
     void leaderConfirmsTheLogEndOfAFollowerWithoutALease() {
         cluster.commitValues(1, 2);
         long timeNanos = follower.process.getMonotonicNanos();

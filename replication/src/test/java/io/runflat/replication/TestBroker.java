@@ -249,6 +249,10 @@ final class TestBroker {
         manager.setClientInput(input);
     }
 
+    boolean hasLeaseFromAfter(long timeNanos) {
+        return manager.hasLeaseFromAfter(timeNanos);
+    }
+
     void stopReads() {
         manager.stopReads();
     }

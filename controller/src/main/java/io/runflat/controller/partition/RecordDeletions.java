@@ -10,6 +10,8 @@ import io.runflat.controller.validation.RejectionException;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.PartitionInfo;
+import java.util.List;
+import java.util.Set;
 
 /** Stores the deleted prefixes of partitions, which every later leader applies. */
 public final class RecordDeletions {
@@ -30,6 +32,19 @@ public final class RecordDeletions {
         PartitionInfo changed = partition.withDeletedPrefix(deletion.prefix());
         if (!changed.equals(partition)) {
             writer.writeRecord(new MetadataRecord.Partition(deletion.partitionId(), changed));
+        }
+        checkReplacedIsrs(partition);
+    }
+
+    /** The deletion stays stored, but an ISR that is cut off from the controllers serves those records without it. */
+    private void checkReplacedIsrs(PartitionInfo partition) {
+        Set<List<Integer>> isrs = writer.getState().getReplacedIsrs().keySet();
+        if (partition.forcedElectionEpoch() >= 0 && !isrs.isEmpty()) {
+            throw new RejectionException(
+                    ControllerError.TIMED_OUT,
+                    "The deletion is stored, but a forced election has replaced brokers "
+                            + isrs.iterator().next()
+                            + ", which may still serve those records until one of them is reconnected, restarted or unregistered");
         }
     }
 

@@ -43,6 +43,7 @@ public final class ShardContext {
     private long aclVersion;
 
     private volatile long leaseExpiryNanos;
+    private volatile long leaseStartNanos;
 
     /** The longest duration of a lease. One thread writes it. */
     private volatile long leaseDurationNanos;
@@ -130,6 +131,7 @@ public final class ShardContext {
     /** Thread-safe. */
     public void renewLease(long expiryNanos, long durationNanos) {
         leaseDurationNanos = Math.max(leaseDurationNanos, durationNanos);
+        leaseStartNanos = expiryNanos - durationNanos;
         leaseExpiryNanos = expiryNanos;
         if (hasWaitingBarriers) {
             loop.execute(() -> waitingBarriers.forEach(ReadBarrier::scheduleCheck));
@@ -159,7 +161,7 @@ public final class ShardContext {
 
     /** Returns whether the lease was granted after {@code timeNanos}, so that the image has every earlier election. */
     public boolean hasLeaseFromAfter(long timeNanos) {
-        return hasLease() && leaseExpiryNanos - leaseDurationNanos - timeNanos >= 0;
+        return hasLease() && leaseStartNanos - timeNanos >= 0;
     }
 
     /** Thread-safe. */
