@@ -178,6 +178,19 @@ class QuorumElectionTest {
         assertThat(getPartition().isr()).containsExactlyInAnyOrder(1, 2, 3);
     }
 
+    @Test
+    void targetThatLosesTheElectionAfterItsHandoverLeavesTheIsr() {
+        var _ = startHandoverFromSecondBroker();
+        cluster.waitUntil(() -> getPartition().recovering(), 500);
+        reportOffset(1, 5);
+        reportOffset(2, 12);
+        reportOffset(3, 12);
+
+        assertThat(getPartition().leader()).isEqualTo(2);
+        assertThat(getPartition().isr()).containsExactlyInAnyOrder(2, 3);
+        assertThat(getPartition().supersededReplicas()).isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource({"10, 1, NONE", "9, 3, PREFERRED_LEADER_NOT_AVAILABLE"})
     void preferredElectionSucceedsOnlyIfThePreferredReplicaLeads(

@@ -16,6 +16,7 @@ import io.runflat.metadata.ServingSets;
 import io.runflat.metadata.TopicConfig;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,10 @@ public final class PartitionControl {
     private final LeadershipPolicy policy;
     private final SubstituteControl substitutes;
     private final Map<PartitionId, Handover> handovers = new LinkedHashMap<>();
+
+    /** The target of the handover whose timeout has started the partition's present election. Not in the log. */
+    private final Map<PartitionId, Integer> timedOutTargets = new HashMap<>();
+
     private int appliedClusterVersion;
 
     public PartitionControl(MetadataWriter writer, SubstituteConfig substituteConfig) {
@@ -113,6 +118,11 @@ public final class PartitionControl {
         writeChange(partitionId, change);
     }
 
+    /** Returns {@code NO_BROKER} unless the timeout of a handover has started the partition's election. */
+    int getTimedOutTarget(PartitionId partitionId) {
+        return timedOutTargets.getOrDefault(partitionId, NO_BROKER);
+    }
+
     boolean hasAcceptedLoss() {
         return writer.hasAcceptedLoss();
     }
@@ -147,6 +157,9 @@ public final class PartitionControl {
         PartitionInfo next = change.buildPartition();
         writer.writeRecord(new MetadataRecord.Partition(partitionId, next));
         countChanges(previous, next);
+        if (!next.recovering()) {
+            timedOutTargets.remove(partitionId);
+        }
         if (next.forcedElectionEpoch() == next.leaderEpoch() && previous.recovering()) {
             ServingSets.listSets(previous).forEach(this::recordReplacedIsr);
         }
@@ -302,6 +315,7 @@ public final class PartitionControl {
                 CodeProbes.recordHit("controller.handover_timed_out");
                 PartitionChange change = new PartitionChange(partition);
                 change.replaceLeader(partition.handoverTarget());
+                timedOutTargets.put(partitionId, partition.handoverTarget());
                 writeChange(partitionId, change);
             }
         }

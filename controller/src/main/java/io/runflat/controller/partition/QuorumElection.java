@@ -48,7 +48,7 @@ final class QuorumElection {
 
     /** Requires {@link #hasPossibleWinner}. Returns the change that ends the election, or null while it must wait. */
     @Nullable
-    PartitionChange advanceElection(LeadershipPolicy policy, long elapsedMs) {
+    PartitionChange advanceElection(LeadershipPolicy policy, int timedOutTargetId, long elapsedMs) {
         PartitionChange change = new PartitionChange(partition);
         election.decidableMs = election.decidableMs < 0 ? 0 : election.decidableMs + elapsedMs;
         boolean isReplyPending = partition.isr().stream()
@@ -63,12 +63,30 @@ final class QuorumElection {
             change.electCandidate(Collections.max(possibleWinners, Candidate.ORDER));
         } else {
             change.setLeader(winnerId);
+            removeLaggingTarget(change, policy, timedOutTargetId);
         }
         CodeProbes.recordHit("controller.quorum_election");
         if (replies.stream().map(Candidate::position).distinct().count() > 1) {
             CodeProbes.recordHit("controller.quorum_election_with_lagging_voter");
         }
         return change;
+    }
+
+    /**
+     * A target that cannot win has lagged for a whole handover. In the ISR it would get the next one at once, and each
+     * new leader epoch would restart its lag timeout.
+     */
+    private void removeLaggingTarget(PartitionChange change, LeadershipPolicy policy, int targetId) {
+        long otherHealthyCount = partition.isr().stream()
+                .filter(brokerId ->
+                        brokerId != targetId && policy.getCondition(change, brokerId) == ReplicaCondition.HEALTHY)
+                .count();
+        if (partition.isr().contains(targetId)
+                && !containsBroker(possibleWinners, targetId)
+                && otherHealthyCount >= Math.max(2, change.getMinInsyncReplicas())) {
+            CodeProbes.recordHit("controller.lagging_handover_target_removed");
+            change.removeFromIsr(targetId);
+        }
     }
 
     private boolean isCounted(Candidate reply) {

@@ -183,7 +183,8 @@ public final class RecoveryElections {
         if (partition.isInQuorumElection()) {
             QuorumElection quorumElection = new QuorumElection(election, partition);
             if (quorumElection.hasPossibleWinner()) {
-                return quorumElection.advanceElection(partitions.getPolicy(), elapsedMs);
+                return quorumElection.advanceElection(
+                        partitions.getPolicy(), partitions.getTimedOutTarget(election.partitionId), elapsedMs);
             }
         }
         return getPolicy(partition).advanceElection(election, partition, elapsedMs);
