@@ -174,7 +174,7 @@ public final class GroupCoordinators {
                         OffsetResources.createCommit(
                                 request.groupId(), request.offsets().keySet()),
                         origin,
-                        /* isMember= */ request.generation() >= 0,
+                        request.generation(),
                         /* needsConnection= */ false),
                 (leader, reply) -> leader.offsets().commitOffsets(request, reply),
                 ItemErrors::createUniform,

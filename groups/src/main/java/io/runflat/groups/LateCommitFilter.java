@@ -39,10 +39,9 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
     private static final int STORE_BYTES_PER_RESOURCE = 192;
 
     /** @param needsConnection false for a commit: a consumer may exit without waiting for its last one */
-    record Write(
-            String groupId, ResourceAccess access, RequestOrigin origin, boolean isMember, boolean needsConnection) {
+    record Write(String groupId, ResourceAccess access, RequestOrigin origin, int generation, boolean needsConnection) {
         static Write createDeletion(String groupId, ResourceAccess access, RequestOrigin origin) {
-            return new Write(groupId, access, origin, /* isMember= */ false, /* needsConnection= */ true);
+            return new Write(groupId, access, origin, /* generation= */ -1, /* needsConnection= */ true);
         }
     }
 
@@ -111,6 +110,8 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
                         getNowNanos(),
                         getHistoryCapacity());
             }
+        } else if (change.change() instanceof LogEntry.ConsumerUpdate update) {
+            recordEpochStarts(update);
         } else if (runningWrite != null) {
             RequestOrigin origin = runningWrite.origin();
             history.recordChange(
@@ -136,6 +137,18 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
     @Override
     public void onSnapshotLoaded() {
         history.recordChangeOfAllResources(AdminChange.UNKNOWN_CONNECTION_ID, getNowNanos());
+    }
+
+    /** No member knows an epoch that the store lacks. */
+    private void recordEpochStarts(LogEntry.ConsumerUpdate update) {
+        StoredGroup stored = replayer.getStore().findGroup(update.groupId());
+        int storedEpoch = stored == null ? 0 : stored.getMembership().generation();
+        List<Long> resourceIds = update.subscribers().stream()
+                .flatMap(subscribers -> subscribers.members().stream())
+                .filter(member -> member.epoch() > storedEpoch)
+                .map(member -> OffsetResources.getMemberEpochId(update.groupId(), member.epoch()))
+                .toList();
+        history.recordChange(resourceIds, AdminChange.UNKNOWN_CONNECTION_ID, getNowNanos(), getHistoryCapacity());
     }
 
     private void drainQueue(long connectionId, Queue<QueuedWrite> queue) {
@@ -168,10 +181,12 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
         if (write.needsConnection() && !origin.isConnected().getAsBoolean()) {
             return Decision.REJECT;
         }
-        if (write.isMember()) {
+        if (write.generation() >= 0) {
             // A member cannot commit in a generation before its start, on whichever connection it has joined.
             origin = origin.raiseMinSendTime(
-                    history.getChangeTimeNanos(OffsetResources.getGenerationId(write.groupId())));
+                            history.getChangeTimeNanos(OffsetResources.getGenerationId(write.groupId())))
+                    .raiseMinSendTime(history.getChangeTimeNanos(
+                            OffsetResources.getMemberEpochId(write.groupId(), write.generation())));
         }
         Decision decision = history.decideRequest(origin, write.access().checkedIds(), nowNanos);
         if (decision == Decision.AWAIT_CONFIRMATION

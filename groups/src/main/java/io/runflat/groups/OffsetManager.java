@@ -133,6 +133,10 @@ final class OffsetManager {
             callback.accept(ItemErrors.createUniform(CoordinatorError.GROUP_ID_NOT_FOUND));
             return;
         }
+        if (group != null && group.isResolvingSubscriptions()) {
+            callback.accept(ItemErrors.createUniform(CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS));
+            return;
+        }
         if (group != null && !group.hasKnownSubscriptions()) {
             callback.accept(ItemErrors.createUniform(CoordinatorError.NON_EMPTY_GROUP));
             return;

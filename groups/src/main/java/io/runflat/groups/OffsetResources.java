@@ -41,6 +41,11 @@ final class OffsetResources {
         return ResourceAccess.computeResourceId(groupId) + GENERATION;
     }
 
+    /** Returns the resource that changes when a member of the consumer protocol gets {@code epoch}. */
+    static long getMemberEpochId(String groupId, int epoch) {
+        return ResourceAccess.computeResourceId(epoch + "/" + groupId) + GENERATION;
+    }
+
     private static List<Long> listOffsetIds(long groupHash, Collection<PartitionId> partitionIds) {
         List<Long> ids = new ArrayList<>(partitionIds.size() + 1);
         for (PartitionId id : partitionIds) {

@@ -7,15 +7,22 @@ import static io.runflat.groups.GroupCluster.ORDERS_1;
 import static io.runflat.groups.TestConsumer.convergeMembers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.PartitionId;
+import io.runflat.control.protocol.ArrivalInterval;
+import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.coordinator.CoordinatorError;
+import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.ConsumerGroupDescription;
 import io.runflat.groups.model.ConsumerHeartbeat;
 import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.GroupState;
 import io.runflat.groups.model.GroupType;
+import io.runflat.groups.model.ItemErrors;
 import io.runflat.replication.PartitionError;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -143,6 +150,77 @@ class ConsumerProtocolTest {
         cluster.runForMs(3_100);
 
         assertThat(describeGroup().state()).isEqualTo(GroupState.EMPTY);
+    }
+
+    @Test
+    void reportFromBeforeAPartitionWasTakenOverIsNoRevocation() {
+        second.sendHeartbeat();
+        cluster.moveCoordinator(1);
+        first.ownedPartitions = Set.of();
+
+        assertThat(cluster.awaitResult(first.startHeartbeat(first.epoch)).assignment())
+                .hasSize(2);
+        assertThat(first.sendHeartbeat().assignment()).hasSize(2);
+        assertThat(second.sendHeartbeat().assignment()).isEmpty();
+
+        convergeMembers(first, second);
+        assertThat(second.ownedPartitions).hasSize(1);
+    }
+
+    @Test
+    void removesAMemberThatNeverReportsAPartitionThatMustMove() {
+        second.sendHeartbeat();
+        first.ownedPartitions = Set.of();
+        cluster.awaitResult(first.startHeartbeat(first.epoch));
+
+        cluster.runForMs(TestConsumer.REBALANCE_TIMEOUT_MS + 100);
+
+        assertThat(second.sendHeartbeat().assignment()).hasSize(2);
+    }
+
+    @Test
+    void joinWithoutAPatternDropsThePreviousOne() {
+        first.pattern = "audit";
+        convergeMembers(first);
+        first.adoptResult(ConsumerHeartbeat.Result.createFailure(CoordinatorError.FENCED_MEMBER_EPOCH));
+        first.pattern = null;
+
+        convergeMembers(first);
+
+        assertThat(first.ownedPartitions).containsExactly(ORDERS_0, ORDERS_1);
+    }
+
+    @Test
+    void deletionOfOffsetsIsRetriableWhileAPatternIsBeingMatched() {
+        second.topicNames = List.of();
+        second.pattern = "audit";
+        convergeMembers(first, second);
+        first.leaveGroup(ConsumerHeartbeat.LEAVE_EPOCH);
+        Supplier<CoordinatorError> deleteOffset =
+                () -> cluster.<ItemErrors<PartitionId>>runCall(callback -> cluster.getLeader()
+                                .deleteOffsets(GROUP_ID, List.of(ORDERS_0), cluster.createOrigin(), callback))
+                        .getError(ORDERS_0);
+
+        assertThat(deleteOffset.get()).isEqualTo(CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS);
+        cluster.runForMs(10);
+        assertThat(deleteOffset.get()).isEqualTo(NONE);
+    }
+
+    @Test
+    void commitOfAClosedConnectionFollowsThoseOfThePreviousOwner() {
+        long acceptNanos = cluster.processes.getFirst().getMonotonicNanos();
+        cluster.runForMs(10);
+        first.commitOffset(first.epoch, ORDERS_1);
+        convergeMembers(first, second);
+        long nowNanos = cluster.processes.getFirst().getMonotonicNanos();
+        RequestOrigin closed = new RequestOrigin(
+                acceptNanos, ArrivalInterval.createExact(nowNanos), 0, nowNanos, 2, () -> false, () -> false);
+        CommitRequest commit = GroupCluster.createCommit(second.getIdentity(), second.epoch, ORDERS_1, 7);
+
+        cluster.<ItemErrors<PartitionId>>runCall(
+                callback -> cluster.getLeader().commitOffsets(commit, closed, callback));
+
+        assertThat(cluster.fetchOffsets()).containsEntry(ORDERS_1, 7L);
     }
 
     @Test

@@ -18,6 +18,13 @@ public final class TopicPatterns {
     private static final java.util.regex.Pattern REPETITION =
             java.util.regex.Pattern.compile("\\{(\\d{1,4})(?:,(\\d{1,4})?)?}");
 
+    private static final java.util.regex.Pattern CASE_INSENSITIVE_FLAG =
+            java.util.regex.Pattern.compile("\\(\\?[a-zA-Z-]*i");
+
+    /** RE2J 1.8 never returns from folding the case of some characters, such as U+1C80. Topic names are ASCII. */
+    private static final java.util.regex.Pattern POSSIBLE_NON_ASCII =
+            java.util.regex.Pattern.compile("[^\\x00-\\x7f]|\\\\[x0-7]");
+
     private TopicPatterns() {}
 
     /** Returns the reason why {@code pattern} is rejected, or null. */
@@ -27,6 +34,10 @@ public final class TopicPatterns {
         }
         if (pattern.chars().filter(character -> character == '(').count() > MAX_PARENTHESIS_COUNT) {
             return "The pattern has more than " + MAX_PARENTHESIS_COUNT + " opening parentheses";
+        }
+        if (CASE_INSENSITIVE_FLAG.matcher(pattern).find()
+                && POSSIBLE_NON_ASCII.matcher(pattern).find()) {
+            return "A case-insensitive pattern must be ASCII, without hexadecimal or octal escapes";
         }
         try {
             var _ = Pattern.compile(pattern);

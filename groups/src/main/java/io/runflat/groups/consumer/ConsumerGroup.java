@@ -174,6 +174,12 @@ public final class ConsumerGroup implements LiveGroup {
     }
 
     @Override
+    public boolean isResolvingSubscriptions() {
+        target.refreshTarget();
+        return !target.isCurrent();
+    }
+
+    @Override
     public Predicate<String> getSubscriptionFilter() {
         target.refreshTarget();
         return target::isSubscribed;

@@ -54,7 +54,8 @@ public final class GroupConversions {
                     epoch,
                     false,
                     assignments.get(entries.size()),
-                    claimPartitions(subscription.ownedPartitions(), ownedPartitions, epoch));
+                    claimPartitions(subscription.ownedPartitions(), ownedPartitions, epoch),
+                    List.of());
             entries.add(new StoredConsumers.Entry(converted, new Subscription(subscription.topicNames(), "", null)));
         }
         return entries;

@@ -12,7 +12,9 @@ import io.runflat.groups.model.MemberIdentity;
 import io.runflat.groups.model.MemberProfile;
 import io.runflat.groups.model.Subscription;
 import io.runflat.metadata.GroupSetting;
+import io.runflat.metadata.TopicInfo;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -78,13 +80,8 @@ final class HeartbeatProcessor {
         ConsumerMember member = session.member;
         members.updateMember(
                 session,
-                Reconciler.reconcileMember(
-                        member,
-                        member.epoch(),
-                        null,
-                        target.findPartitions(session.getId()),
-                        _ -> false,
-                        members::raiseEpoch));
+                new Reconciler(_ -> false, _ -> true, members::raiseEpoch)
+                        .reconcileMember(member, member.epoch(), null, target.findPartitions(session.getId())));
         renewSession(session);
         if (!session.member.equals(member)) {
             restartRevocationTimeout(session);
@@ -179,7 +176,8 @@ final class HeartbeatProcessor {
         ConsumerMember previous = predecessor.member;
         return members.replaceStaticMember(
                 predecessor,
-                new ConsumerMember(identity, request.profile(), 0, 0, false, previous.assigned(), previous.revoking()));
+                new ConsumerMember(
+                        identity, request.profile(), 0, 0, false, previous.assigned(), previous.revoking(), List.of()));
     }
 
     private Result advanceMember(MemberSession session, ConsumerHeartbeat request) {
@@ -190,13 +188,8 @@ final class HeartbeatProcessor {
         Set<PartitionId> partitions = target.findPartitions(session.getId());
         members.updateMember(
                 session,
-                Reconciler.reconcileMember(
-                        session.member,
-                        request.epoch(),
-                        request.ownedPartitions(),
-                        partitions,
-                        members::isFree,
-                        members::raiseEpoch));
+                new Reconciler(members::isFree, id -> isSubscribed(session.subscription, id), members::raiseEpoch)
+                        .reconcileMember(session.member, request.epoch(), request.ownedPartitions(), partitions));
         if (session.member.isClassic() && members.hasOnlyClassicMembers()) {
             // A downgrade needs one epoch for all members.
             members.updateMember(session, session.member.withEpoch(members.getEpoch()));
@@ -205,7 +198,8 @@ final class HeartbeatProcessor {
         ConsumerMember member = session.member;
         session.reportedEpoch = request.epoch();
         renewSession(session);
-        if (!member.revoking().equals(previous.revoking())) {
+        if (!member.revoking().equals(previous.revoking())
+                || mustGiveUpPartitions(session) != session.isRevocationTimed) {
             restartRevocationTimeout(session);
         }
         Set<PartitionId> assigned = member.assigned().keySet();
@@ -238,7 +232,8 @@ final class HeartbeatProcessor {
                         member.previousEpoch(),
                         true,
                         member.assigned(),
-                        Collections.emptySortedMap()));
+                        Collections.emptySortedMap(),
+                        List.of()));
         renewSession(session);
         restartRevocationTimeout(session);
     }
@@ -278,9 +273,25 @@ final class HeartbeatProcessor {
         return Math.min(intervalMs, getSessionTimeoutMs() / 2);
     }
 
+    /** Includes a partition whose revocation waits for the member's report. */
+    private boolean mustGiveUpPartitions(MemberSession session) {
+        Set<PartitionId> partitions = target.findPartitions(session.getId());
+        return !session.member.revoking().isEmpty()
+                || (partitions != null && !partitions.containsAll(session.member.unreported()));
+    }
+
+    /** Any existing topic may match a pattern. */
+    private boolean isSubscribed(Subscription subscription, PartitionId partitionId) {
+        TopicInfo topic = context.shard().getImage().topics().get(partitionId.topicId());
+        return topic != null
+                && (!subscription.pattern().isEmpty()
+                        || Collections.binarySearch(subscription.topicNames(), topic.name()) >= 0);
+    }
+
     private void restartRevocationTimeout(MemberSession session) {
         session.revocationTimeout.cancelTask();
-        if (!session.member.revoking().isEmpty()) {
+        session.isRevocationTimed = mustGiveUpPartitions(session);
+        if (session.isRevocationTimed) {
             session.revocationTimeout.scheduleTask(
                     session.member.profile().rebalanceTimeoutMs(),
                     () -> removeMember(session, "it has not revoked its partitions within its rebalance timeout"));

@@ -22,6 +22,8 @@ final class MemberSession {
     /** Once this is the current epoch, a request with the previous one is a delayed request. */
     int reportedEpoch;
 
+    boolean isRevocationTimed;
+
     private int nextIntervalMs = MIN_INTERVAL_MS;
 
     MemberSession(ConsumerMember member, Subscription subscription, EventLoop loop) {

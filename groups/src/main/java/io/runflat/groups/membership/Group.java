@@ -124,6 +124,11 @@ public final class Group implements LiveGroup {
     }
 
     @Override
+    public boolean isResolvingSubscriptions() {
+        return false;
+    }
+
+    @Override
     public Predicate<String> getSubscriptionFilter() {
         return hasKnownSubscriptions()
                 ? Subscriptions.parseTopicFilter(members.getAll(), rebalancer.getProtocolName())

@@ -37,6 +37,9 @@ public interface LiveGroup {
     /** Returns whether the group has no members or only consumers, whose subscriptions the coordinator can read. */
     boolean hasKnownSubscriptions();
 
+    /** Returns whether {@link #getSubscriptionFilter} matches too much until a computation has ended. */
+    boolean isResolvingSubscriptions();
+
     /** Matches the name of each topic that a member may be reading. */
     Predicate<String> getSubscriptionFilter();
 

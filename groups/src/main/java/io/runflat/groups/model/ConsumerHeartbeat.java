@@ -40,7 +40,9 @@ public record ConsumerHeartbeat(
         }
     }
 
-    public Subscription mergeSubscription(Subscription previous) {
+    /** A join keeps nothing of an earlier session or of a predecessor. */
+    public Subscription mergeSubscription(Subscription current) {
+        Subscription previous = epoch == JOIN_EPOCH ? Subscription.NONE : current;
         String mergedPattern = Objects.requireNonNullElse(pattern, previous.pattern());
         return new Subscription(
                 Objects.requireNonNullElse(topicNames, previous.topicNames()),
@@ -49,6 +51,9 @@ public record ConsumerHeartbeat(
     }
 
     public ConsumerMember.Profile mergeProfile(ConsumerMember.Profile previous) {
+        if (epoch == JOIN_EPOCH) {
+            return profile;
+        }
         return new ConsumerMember.Profile(
                 profile.clientId(),
                 profile.clientHost(),

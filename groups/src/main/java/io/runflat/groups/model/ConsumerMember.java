@@ -2,6 +2,7 @@ package io.runflat.groups.model;
 
 import io.runflat.common.PartitionId;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasLeft whether a static member has left, and keeps its partitions for a successor
  * @param assigned the partitions that the member may read, each with the epoch of its assignment
  * @param revoking likewise, the partitions that it still owns and must give up
+ * @param unreported the assigned partitions that it has not yet reported as owned
  */
 public record ConsumerMember(
         MemberIdentity identity,
@@ -23,7 +25,8 @@ public record ConsumerMember(
         int previousEpoch,
         boolean hasLeft,
         SortedMap<PartitionId, Integer> assigned,
-        SortedMap<PartitionId, Integer> revoking) {
+        SortedMap<PartitionId, Integer> revoking,
+        List<PartitionId> unreported) {
     /**
      * What the member declares about itself.
      *
@@ -45,7 +48,7 @@ public record ConsumerMember(
 
     public static ConsumerMember createUnassigned(MemberIdentity identity, Profile profile) {
         return new ConsumerMember(
-                identity, profile, 0, 0, false, Collections.emptySortedMap(), Collections.emptySortedMap());
+                identity, profile, 0, 0, false, Collections.emptySortedMap(), Collections.emptySortedMap(), List.of());
     }
 
     public boolean isClassic() {
@@ -53,15 +56,15 @@ public record ConsumerMember(
     }
 
     public ConsumerMember withEpoch(int newEpoch) {
-        return new ConsumerMember(identity, profile, newEpoch, previousEpoch, hasLeft, assigned, revoking);
+        return new ConsumerMember(identity, profile, newEpoch, previousEpoch, hasLeft, assigned, revoking, unreported);
     }
 
     public ConsumerMember withIdentity(MemberIdentity newIdentity) {
-        return new ConsumerMember(newIdentity, profile, epoch, previousEpoch, hasLeft, assigned, revoking);
+        return new ConsumerMember(newIdentity, profile, epoch, previousEpoch, hasLeft, assigned, revoking, unreported);
     }
 
     public ConsumerMember withProfile(Profile newProfile) {
-        return new ConsumerMember(identity, newProfile, epoch, previousEpoch, hasLeft, assigned, revoking);
+        return new ConsumerMember(identity, newProfile, epoch, previousEpoch, hasLeft, assigned, revoking, unreported);
     }
 
     public Set<PartitionId> listOwnedPartitions() {

@@ -35,6 +35,12 @@ class TopicPatternsTest {
         assertThat(TopicPatterns.findError(pattern)).contains("4096 characters");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"(?i)[\\x{400}-\\x{1fff}]", "(?si:\u1c80)"})
+    void rejectsCaseFoldingBeyondAscii(String pattern) {
+        assertThat(TopicPatterns.findError(pattern)).contains("must be ASCII");
+    }
+
     @Test
     void namesASyntaxError() {
         assertThat(TopicPatterns.findError("(orders")).contains("missing closing )");
