@@ -6,7 +6,8 @@ package io.runflat.storage;
  * by the shard's event loop.
  *
  * <p>Before any other mutation, and for a checkpoint, the log journals what it has bypassed: a skip for the dropped
- * batches, and then the others. A marker, a truncation, a snapshot or a lost range also ends the bypass.
+ * batches, and then the others. A marker, a truncation, a snapshot or a lost range also ends the bypass. While drops
+ * are allowed, a new start offset or integrity state is journaled only once the WAL's earlier entries are durable.
  */
 public interface WalBypass {
     boolean isActive();

@@ -3,6 +3,8 @@ package io.runflat.storage;
 import static io.runflat.storage.LogConfig.UNLIMITED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +49,48 @@ final class BypassRetentionTest {
         }
 
         assertThat(storage.getStore(0).hasCapacity(BATCH_SIZE)).isTrue();
+    }
+
+    @Test
+    void deletionsDuringAStallPinNoUncommittedBatches() {
+        for (int count = 0; count < 1_000; count++) {
+            TestBatch.createNext(log, 10 * BATCH_SIZE, 0).appendTo(log);
+            log.advanceStartOffset(log.getCommittedOffset(), () -> {});
+            log.advanceCommittedOffset(log.getEndOffset());
+        }
+
+        assertThat(storage.getStore(0).hasCapacity(BATCH_SIZE)).isTrue();
+    }
+
+    @Test
+    void deletionsDuringAStallQueueNoSnapshots() {
+        long unsyncedBytes = storage.getStore(0).getUnsyncedBytes();
+        for (int count = 0; count < 100; count++) {
+            commitBatches(3, 10);
+            log.advanceStartOffset(log.getCommittedOffset() - 1, () -> {});
+        }
+
+        assertThat(log.getStartOffset()).isEqualTo(299);
+        assertThat(storage.getStore(0).getUnsyncedBytes()).isLessThanOrEqualTo(unsyncedBytes);
+    }
+
+    @Test
+    void deferredLogStartBecomesDurableWhileTheBypassContinues() {
+        List<Long> durableStartOffsets = new ArrayList<>();
+        for (long startOffset : List.of(2L, 5L)) {
+            commitBatches(3, 10);
+            log.advanceStartOffset(startOffset, () -> durableStartOffsets.add(startOffset));
+        }
+        storage.scheduler.runForMs(100);
+        assertThat(durableStartOffsets).isEmpty();
+
+        storage.walLoop.setStalled(false);
+        storage.backgroundLoop.setStalled(false);
+        storage.scheduler.runForMs(1_000);
+
+        assertThat(durableStartOffsets).containsExactly(2L, 5L);
+        assertThat(log.getDurableOffset()).isEqualTo(6);
+        assertThat(log.getBypass().isActive()).isTrue();
     }
 
     private void commitBatches(int batchCount, long intervalMs) {

@@ -160,7 +160,7 @@ final class DamageTracker implements LogDamage {
                 recordVerification(extent, verified);
             } else if (rebuildsIndex && !state.extents.usesSegment(extent.segment())) {
                 // The write may have recreated the index of a segment that was deleted meanwhile.
-                shard.deleteSegmentsWhenDurable(List.of(extent.segment()));
+                log.deleteSegmentsWhenDurable(List.of(extent.segment()));
             }
             callback.accept(isCurrent ? result : new ReadResult.Unavailable());
         });

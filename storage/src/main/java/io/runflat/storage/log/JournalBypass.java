@@ -10,6 +10,8 @@ import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.memory.LogTail;
 import io.runflat.storage.memory.MemoryBudget;
 import io.runflat.storage.segment.Extent;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The {@link WalBypass} of one log. Owned by the shard's event loop. */
@@ -32,9 +34,15 @@ final class JournalBypass implements WalBypass {
     private final LogJournal journal;
     private final LogState state;
     private final LogTail tail;
+
+    /** The actions that must follow the entries of the deferred update, in order. */
+    private final List<Runnable> deferredActions = new ArrayList<>(0);
+
     private Consumer<Chunk> dropListener = Chunk::releaseBuffer;
     private long startOffset = INACTIVE;
     private boolean dropsAllowed;
+    private boolean updateDeferred;
+    private boolean barrierPending;
 
     /** The size of the batches that were dropped since the last skip in the journal. */
     private long droppedBytes;
@@ -102,12 +110,48 @@ final class JournalBypass implements WalBypass {
         }
     }
 
+    /**
+     * Like {@link #updateJournal}, but a bypass that drops batches defers the update until the WAL's earlier entries
+     * are durable. Each update queues a producer snapshot and pins the uncommitted batches, so a stalled WAL must not
+     * accumulate them. A deferred update includes the latest start offset.
+     */
+    void requestJournalUpdate() {
+        if (!dropsAllowed || log.isClosed()) {
+            updateJournal();
+            return;
+        }
+        dropAllCommittedBatches();
+        updateDeferred = true;
+        if (!barrierPending) {
+            barrierPending = true;
+            shard.submitter.submitBarrier(() -> {
+                barrierPending = false;
+                if (updateDeferred) {
+                    updateJournal();
+                }
+            });
+        }
+    }
+
+    boolean isUpdateDeferred() {
+        return updateDeferred;
+    }
+
+    /** Runs {@code action} after the entries of the deferred update are submitted, or at once if there is none. */
+    void runAfterUpdate(Runnable action) {
+        if (updateDeferred) {
+            deferredActions.add(action);
+        } else {
+            action.run();
+        }
+    }
+
     /** Returns whether {@code extent} is a hole of this bypass, whose size is exact. */
     boolean hasDropped(Extent extent) {
         return !extent.isHeld() && extent.startOffset() >= startOffset && extent.coversSegment();
     }
 
-    /** The chunk that receives the appends stays until it is full. */
+    /** A small chunk that receives the appends stays until it is full. */
     void dropCommittedChunks() {
         if (!dropsAllowed || log.isClosed()) {
             return;
@@ -118,6 +162,11 @@ final class JournalBypass implements WalBypass {
             droppedBytes += chunk.getSizeBytes();
             dropListener.accept(chunk);
         }
+    }
+
+    private void dropAllCommittedBatches() {
+        tail.splitAtCommittedOffset();
+        dropCommittedChunks();
     }
 
     /** Retention deletes whole extents, so a hole ends where a segment would. */
@@ -149,8 +198,7 @@ final class JournalBypass implements WalBypass {
             return;
         }
         if (dropsAllowed) {
-            tail.splitAtCommittedOffset();
-            dropCommittedChunks();
+            dropAllCommittedBatches();
         }
         if (droppedBytes > 0) {
             CodeProbes.recordHit("storage.bypass_journaled_as_skip");
@@ -158,6 +206,13 @@ final class JournalBypass implements WalBypass {
                     state.createSnapshot(tail.getCommittedOffset(), shard.getTickTimeMs()), droppedBytes);
             droppedBytes = 0;
         }
+        if (updateDeferred) {
+            // Replication infers from a durable batch that each earlier start offset is durable.
+            journal.logStartOffset();
+            updateDeferred = false;
+        }
         journal.resumeEntries(tail.endUnjournaledChunks());
+        deferredActions.forEach(Runnable::run);
+        deferredActions.clear();
     }
 }

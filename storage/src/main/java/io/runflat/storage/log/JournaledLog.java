@@ -4,7 +4,9 @@ import io.netty.buffer.Unpooled;
 import io.runflat.storage.LogConfig;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.segment.Extent;
+import io.runflat.storage.segment.Segment;
 import io.runflat.storage.wal.EntryHeader;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ final class JournaledLog implements JournalBypass.Owner {
     private PartitionLog.@Nullable Listener listener;
     private LongConsumer expiryListener = _ -> {};
     private LogConfig config = DEFAULT_CONFIG;
+    private boolean integrityEntryPending;
     private boolean closed;
 
     /** {@code onIntegrityChange} leads to a later call of {@link #persistIntegrity}. */
@@ -96,7 +99,7 @@ final class JournaledLog implements JournalBypass.Owner {
         if (!closed && offset > state.getStartOffset()) {
             // A follower starts at the first batch, so that must lie above the damage that is now hidden.
             changeStart(offset, Math.max(state.getFirstBatchOffset(), state.findDamageEnd(offset)));
-            shard.deleteSegmentsWhenDurable(state.removeSegmentsBelowStart());
+            deleteSegmentsWhenDurable(state.removeSegmentsBelowStart());
         }
     }
 
@@ -119,16 +122,34 @@ final class JournaledLog implements JournalBypass.Owner {
     }
 
     void persistIntegrity() {
-        if (!closed) {
-            bypass.updateJournal();
-            journal.logMutation(EntryHeader.Type.INTEGRITY, state.integrity.encodeIntegrity(Unpooled.buffer()));
+        if (!closed && !integrityEntryPending) {
+            integrityEntryPending = true;
+            bypass.requestJournalUpdate();
+            bypass.runAfterUpdate(() -> {
+                integrityEntryPending = false;
+                journal.logMutation(EntryHeader.Type.INTEGRITY, state.integrity.encodeIntegrity(Unpooled.buffer()));
+            });
+        }
+    }
+
+    /** Runs {@code callback} once the current start offset and all submitted entries are durable. */
+    void submitBarrier(Runnable callback) {
+        bypass.runAfterUpdate(() -> shard.submitter.submitBarrier(callback));
+    }
+
+    /** Also waits for a start offset whose entry is deferred, since recovery expects the files without it. */
+    void deleteSegmentsWhenDurable(List<Segment> segments) {
+        if (!segments.isEmpty()) {
+            bypass.runAfterUpdate(() -> shard.deleteSegmentsWhenDurable(segments));
         }
     }
 
     private void changeStart(long startOffset, long knownBoundary) {
-        bypass.updateJournal();
+        bypass.requestJournalUpdate();
         recordRemovalOfDamage();
         state.advanceStartOffset(startOffset, knownBoundary);
-        journal.logMutation(EntryHeader.Type.START_OFFSET, Unpooled.copyLong(startOffset, state.getFirstBatchOffset()));
+        if (!bypass.isUpdateDeferred()) {
+            journal.logStartOffset();
+        }
     }
 }

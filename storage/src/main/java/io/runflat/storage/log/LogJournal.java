@@ -119,6 +119,17 @@ final class LogJournal {
                 LogCodec.encodePosition(target).writeLong(absentBytes).writeLong(startOffset));
     }
 
+    /** May precede bypassed batches, provided that the journal describes all offsets below the start offset. */
+    void logStartOffset() {
+        long startOffset = state.getStartOffset();
+        checkState(
+                startOffset <= journaledOffset,
+                "Start offset is above the journaled batches: startOffset=%s, journaledOffset=%s",
+                startOffset,
+                journaledOffset);
+        submitMutation(EntryHeader.Type.START_OFFSET, Unpooled.copyLong(startOffset, state.getFirstBatchOffset()));
+    }
+
     /** The caller logs no batch until {@link #resumeEntries}. */
     void suspendEntries() {
         journaledOffset = state.tail.getEndOffset();

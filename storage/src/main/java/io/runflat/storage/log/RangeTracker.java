@@ -250,7 +250,7 @@ final class RangeTracker implements LogRanges {
         }
         log.raiseStartOffset(offset);
         if (mayDeleteAbsentRange) {
-            log.shard.submitter.submitBarrier(this::releaseAbsentOffset);
+            log.submitBarrier(this::releaseAbsentOffset);
         }
     }
 

@@ -204,13 +204,13 @@ final class SegmentFlusher {
 
         log.flushProgress.requested = false;
         if (generation == log.state.getGeneration() && !log.isClosed()) {
-            shard.deleteSegmentsWhenDurable(log.state.completeFlush(target, written));
-            shard.deleteSegmentsWhenDurable(log.state.removeSegmentsBelowStart());
+            log.deleteSegmentsWhenDurable(log.state.completeFlush(target, written));
+            log.deleteSegmentsWhenDurable(log.state.removeSegmentsBelowStart());
             shard.memory.evictExcess();
         } else {
             CodeProbes.recordHit("storage.flush_of_discarded_data");
             if (!log.state.extents.usesSegment(written)) {
-                shard.deleteSegmentsWhenDurable(List.of(written));
+                log.deleteSegmentsWhenDurable(List.of(written));
             }
         }
         if (tookAll) {

@@ -222,7 +222,7 @@ final class WalBackedLog implements PartitionLog {
             List<Segment> removed = state.rollBackTo(position);
             coldReader.removeWindows(position.offset(), Long.MAX_VALUE);
             logTruncation(position);
-            shard.deleteSegmentsWhenDurable(removed);
+            core.deleteSegmentsWhenDurable(removed);
         }
     }
 
@@ -237,9 +237,9 @@ final class WalBackedLog implements PartitionLog {
 
     @Override
     public void advanceStartOffset(long offset, Runnable onDurable) {
-        bypass.updateJournal();
+        bypass.requestJournalUpdate();
         ranges.raiseStartOffset(offset);
-        shard.submitter.submitBarrier(onDurable);
+        core.submitBarrier(onDurable);
     }
 
     @Override
@@ -289,7 +289,7 @@ final class WalBackedLog implements PartitionLog {
         coldReader.removeWindows(0, Long.MAX_VALUE);
         journal.limitDurablePosition(LogPosition.EMPTY);
         journal.logMutation(EntryHeader.Type.RESET, LogCodec.encodePosition(snapshot.start()));
-        shard.deleteSegmentsWhenDurable(removed);
+        core.deleteSegmentsWhenDurable(removed);
     }
 
     @Override
@@ -302,7 +302,7 @@ final class WalBackedLog implements PartitionLog {
         List<Segment> removed = state.skipTo(snapshot.start(), absentBytes, startOffset);
         CodeProbes.recordHit("storage.skip");
         journal.logSkip(snapshot.start(), absentBytes, startOffset);
-        shard.deleteSegmentsWhenDurable(removed);
+        core.deleteSegmentsWhenDurable(removed);
     }
 
     @Override
@@ -396,7 +396,7 @@ final class WalBackedLog implements PartitionLog {
         bypass.endBypass();
         core.recordRemovalOfDamage();
         journal.logMutation(EntryHeader.Type.DELETE, Unpooled.EMPTY_BUFFER);
-        shard.deleteSegmentsWhenDurable(state.discardData(getEndOffset()));
+        core.deleteSegmentsWhenDurable(state.discardData(getEndOffset()));
         closeLog();
     }
 

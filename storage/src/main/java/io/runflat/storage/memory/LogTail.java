@@ -251,14 +251,19 @@ public final class LogTail {
 
     /**
      * Removes the first unjournaled chunk, as if its offsets had been skipped, and passes its ownership to the caller.
-     * Returns null if it has uncommitted batches or receives the appends.
+     * Returns null if it has uncommitted batches, or receives the appends and is within the log's share of the budget.
+     * The chunks that idle logs retain therefore cannot fill the reserve.
      */
     public @Nullable Chunk dropCommittedChunk() {
         List<TailChunk> unjournaled = getUnjournaledChunks();
-        if (unjournaled.isEmpty()
-                || unjournaled.getFirst().equals(writableChunk)
-                || unjournaled.getFirst().chunk.getEndOffset() > committedOffset) {
+        if (unjournaled.isEmpty() || unjournaled.getFirst().chunk.getEndOffset() > committedOffset) {
             return null;
+        }
+        if (unjournaled.getFirst().equals(writableChunk)) {
+            if (unjournaled.getFirst().chunk.getCapacityBytes() <= memory.getUnusedBytesPerLog()) {
+                return null;
+            }
+            writableChunk = null;
         }
         Chunk dropped = memory.detachChunk(unjournaled.removeFirst());
         unjournaled.forEach(later -> later.logicalPosition -= dropped.getSizeBytes());
