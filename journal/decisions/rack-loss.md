@@ -41,3 +41,8 @@ All nodes and the generator shared 10 CPUs of a busy machine. Each run killed `r
 
 With nine brokers, the generator waited for a CPU 34 to 46% of the time. In the last run, the new leaders started 1.2 s after the controller's election did: 110 ms for that, 190 for the probes, 280 for three
 fencings, 240 until brokers applied them, 190 for the elections, and 210 to apply those. The targets of 1 s with nine brokers, and of 50 ms at the return, are not shown to be met.
+
+## Two racks out, after the substitutes
+
+A tester, which is a model, showed that the choice above holds only for new substitutes. One that is already in the ISR stays when the leader's rack fails, so the last rack acknowledges writes alone. Emptying it lost 100 of 100 records.
+It is a known issue. A fix needs one rule on both sides: the controller removes a substitute whose rack has all ISR members, and the leader does not propose it again meanwhile.

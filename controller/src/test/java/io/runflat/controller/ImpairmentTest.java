@@ -9,7 +9,10 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.Endpoint;
 import io.runflat.common.PartitionId;
+import io.runflat.control.protocol.AlterBrokerConfigsRequest;
+import io.runflat.control.protocol.AlterTopicConfigsRequest;
 import io.runflat.control.protocol.ControllerServices;
+import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.Impairment;
 import io.runflat.transport.ConnectionListener;
 import java.util.HashMap;
@@ -117,6 +120,22 @@ class ImpairmentTest {
         slowDown(3, 40, 0);
         assertImpairmentsStay(550_000);
         cluster.waitUntil(() -> getImpairments().equals(Map.of(3, SLOW_NETWORK)), 10_000);
+    }
+
+    @Test
+    void demotesOnlyAboveTheConfiguredMinimumDelay() {
+        startCluster(4);
+        var change = new AlterTopicConfigsRequest.Change(
+                "slow.broker.min.delay.ms", AlterTopicConfigsRequest.Operation.SET, "200");
+        cluster.send(new AlterBrokerConfigsRequest(
+                List.of(new AlterBrokerConfigsRequest.Broker(BrokerOverrides.CLUSTER_DEFAULT, List.of(change), false)),
+                false));
+        slowDown(1, 40, 0);
+        assertImpairmentsStay(20_000);
+
+        slowDown(1, 250, 0);
+
+        cluster.waitUntil(() -> getImpairments().containsKey(1), 10_000);
     }
 
     @Test

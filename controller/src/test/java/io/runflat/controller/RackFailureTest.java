@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The partition is on brokers 1 to 3, in three racks. The rack of broker 3 fails. */
 class RackFailureTest extends SubstituteFixture {
@@ -27,6 +28,18 @@ class RackFailureTest extends SubstituteFixture {
         assertThat(getSubstitutes()).extracting(Substitute::role).containsExactly(TEMPORARY);
         assertThat(getPartition().shouldBackfill(getSubstitutes().getFirst().brokerId()))
                 .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "commits-within-one-rack", withExceptions = AssertionError.class)
+    void isrWithinTheLastRackIsTooSmallForWrites() {
+        failRack();
+        admitSubstitute();
+
+        List.of(4, 7, 1).forEach(cluster::crashBroker);
+        runForMs(SUBSTITUTION_TIMEOUT_MS);
+
+        assertThat(getPartition().isr()).hasSizeLessThan(getPartition().minInsyncReplicas());
     }
 
     @Test
