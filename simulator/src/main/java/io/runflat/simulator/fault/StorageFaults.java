@@ -6,6 +6,7 @@ import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
 import io.runflat.simulator.cluster.SimulatedDisk;
 import io.runflat.storage.DataDirectory;
+import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.SimulatedProcess.Termination;
 import io.runflat.testkit.file.SimulatedDiskFaults;
 import io.runflat.testkit.file.SimulatedDiskFaults.Operation;
@@ -48,11 +49,12 @@ final class StorageFaults {
 
     /**
      * Stalls or throttles one disk until the faults end. A broker that started meanwhile may have given up that
-     * directory, and an operator then restarts it.
+     * directory, and an operator then restarts it. A process that had opened the directory must recover by itself.
      */
     void impairDiskUntilEnd() {
         SimulatedBroker broker = Randomness.pickElement(random, cluster.getBrokers());
         SimulatedDisk disk = Randomness.pickElement(random, broker.getDisks());
+        SimulatedProcess openedProcess = broker.findDirectory(disk) == null ? null : broker.getProcess();
         boolean isStalled = random.nextBoolean();
         LOG.info("{} {} until the faults end", isStalled ? "Stalling" : "Throttling", disk);
         disk.setStalled(isStalled);
@@ -61,7 +63,9 @@ final class StorageFaults {
             disk.setStalled(false);
             disk.setExtraLatencyMs(0);
             DataDirectory directory = broker.findDirectory(disk);
-            if (broker.isRunning() && (directory == null || directory.getHealth() == DirectoryHealth.FAILED)) {
+            boolean hasStartedMeanwhile =
+                    broker.isRunning() && !broker.getProcess().equals(openedProcess);
+            if (hasStartedMeanwhile && (directory == null || directory.getHealth() == DirectoryHealth.FAILED)) {
                 broker.terminateProcess(Termination.CRASH, 0);
             }
         });
