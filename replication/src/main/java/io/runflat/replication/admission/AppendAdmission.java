@@ -64,6 +64,9 @@ public final class AppendAdmission {
                 new AdmissionRules(replica, ordering, new DuplicateDetector(replica, reader, resumeTask::requestRun));
         this.tickTask = replica.getShard().getTicker().createTask(() -> {
             decideWaitingBatches();
+            if (waiting.isEmpty()) {
+                forwarder.removeClosedAdmission(replica.getId(), this);
+            }
             return ordering.removeExpired() || !waiting.isEmpty();
         });
     }
@@ -74,8 +77,11 @@ public final class AppendAdmission {
         if (leader != null && !passRunning && waiting.isEmpty() && rules.isOrdinaryAppend(request, leader)) {
             appendDirectly(request, callback, leader);
         } else {
-            submitOtherBatch(new IncomingBatch(
-                    replica.getId(), request, callback, replica.getShard(), forwarder.getAnnouncer()));
+            IncomingBatch batch =
+                    new IncomingBatch(replica.getId(), request, callback, replica.getShard(), forwarder.getAnnouncer());
+            if (!forwarder.submitToClosedReplica(batch)) {
+                submitOtherBatch(batch);
+            }
         }
     }
 
@@ -111,7 +117,12 @@ public final class AppendAdmission {
         return origin != null && origin.profile().retriesPartitionsIndependently() ? origin.client() : null;
     }
 
-    private void submitOtherBatch(IncomingBatch batch) {
+    /** Returns whether an earlier batch of the same connection may be undecided. */
+    boolean holdsPredecessor(IncomingBatch batch) {
+        return passRunning || waiting.isBlocked(batch);
+    }
+
+    void submitOtherBatch(IncomingBatch batch) {
         ordering.adoptRetryOrder(batch);
         batch.recordArrival();
         if (passRunning) {
@@ -145,6 +156,14 @@ public final class AppendAdmission {
     /** Called when a leader epoch of this replica has ended. */
     public void onLeaderResigned() {
         ordering.onLeaderResigned();
+    }
+
+    /** Called when the replica is closed. Its held batches keep their waits and their order. */
+    public void onReplicaClosed() {
+        decideWaitingBatches();
+        if (!waiting.isEmpty()) {
+            forwarder.addClosedAdmission(replica.getId(), this);
+        }
     }
 
     /** Called after each event that can end a wait. */

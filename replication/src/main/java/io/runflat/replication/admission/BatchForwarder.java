@@ -13,6 +13,7 @@ import io.runflat.replication.RejectionHistory;
 import io.runflat.replication.RetryOrder;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.transport.Transport;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,10 @@ public final class BatchForwarder {
     private final ForwardingClients clients;
     private final RetryAnnouncer announcer;
     private final Map<QueueKey, ForwardingQueue> queues = new LinkedHashMap<>();
+
+    /** Those of closed replicas, while they hold batches. */
+    private final Map<PartitionId, AppendAdmission> closedAdmissions = new HashMap<>();
+
     private volatile ClientInput clientInput = (_, action) -> action.run();
 
     public BatchForwarder(ShardContext shard, Transport transport) {
@@ -81,8 +86,33 @@ public final class BatchForwarder {
     /** Like {@link io.runflat.replication.Partition#append}, for a partition without a local replica. */
     public void redirectBatch(PartitionId partitionId, AppendRequest request, AppendCallback callback) {
         IncomingBatch batch = new IncomingBatch(partitionId, request, callback, shard, announcer);
-        announcer.getOrders().adoptOrder(batch, _ -> false);
-        redirectBatch(batch, NEVER_LED);
+        if (!submitToClosedReplica(batch)) {
+            announcer.getOrders().adoptOrder(batch, _ -> false);
+            redirectBatch(batch, NEVER_LED);
+        }
+    }
+
+    void addClosedAdmission(PartitionId partitionId, AppendAdmission admission) {
+        closedAdmissions.put(partitionId, admission);
+    }
+
+    void removeClosedAdmission(PartitionId partitionId, AppendAdmission admission) {
+        closedAdmissions.remove(partitionId, admission);
+    }
+
+    @Nullable
+    AppendAdmission findClosedAdmission(PartitionId partitionId) {
+        return closedAdmissions.get(partitionId);
+    }
+
+    /** Queues the batch behind those of its connection that a closed replica holds. Returns false if there are none. */
+    boolean submitToClosedReplica(IncomingBatch batch) {
+        AppendAdmission admission = closedAdmissions.get(batch.partitionId);
+        if (admission == null || !admission.holdsPredecessor(batch)) {
+            return false;
+        }
+        admission.submitOtherBatch(batch);
+        return true;
     }
 
     /** {@code resignationTimeMs} is the monotonic time at which this broker last ceased to lead the partition. */

@@ -63,7 +63,7 @@ public final class ForwardingService implements ConnectionListener {
                 new ForwardingFlush(
                                 forwarder,
                                 flush,
-                                () -> findAdmission.apply(flush.partitionId()),
+                                () -> findHoldingAdmission(flush.partitionId()),
                                 () -> sendMessage(new Result(flush.requestId(), Status.COMPLETED)))
                         .start();
             case Result result -> throw new MalformedDataException(result + " is not a request");
@@ -90,6 +90,11 @@ public final class ForwardingService implements ConnectionListener {
 
     void sendMessage(Message message) {
         connection.send(message.writeTo(connection.allocateMessage(ForwardingMessages.MAX_HEADER_SIZE)));
+    }
+
+    private @Nullable AppendAdmission findHoldingAdmission(PartitionId partitionId) {
+        AppendAdmission closedAdmission = forwarder.findClosedAdmission(partitionId);
+        return closedAdmission != null ? closedAdmission : findAdmission.apply(partitionId);
     }
 
     private void appendBatch(Append request, ByteBuf batch) {

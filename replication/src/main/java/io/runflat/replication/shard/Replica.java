@@ -149,7 +149,9 @@ final class Replica implements Partition, PartitionLog.Listener {
         closed = true;
         stopRole();
         rangeFetcher.stop();
-        decideWaitingBatches();
+        if (admission != null) {
+            admission.onReplicaClosed();
+        }
         state.notifyListeners();
     }
 
