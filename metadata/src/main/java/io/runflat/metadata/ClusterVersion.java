@@ -49,5 +49,8 @@ public final class ClusterVersion {
     /** A cluster may have 500,000 partitions, whose entries exceed what a controller of release 0.3.0 can write. */
     public static final int LARGE_CLUSTERS = 4;
 
+    /** Logs may hold transactions, and the offsets topic their coordinators' state. */
+    public static final int TRANSACTIONS = 4;
+
     private ClusterVersion() {}
 }

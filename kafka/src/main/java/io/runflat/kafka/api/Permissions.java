@@ -92,12 +92,20 @@ public final class Permissions {
         return checkOperation(getGroupOperations(groupId), operation, ResourceType.GROUP, groupId);
     }
 
+    public boolean isAllowedOnTransactionalId(AclOperation operation, String transactionalId) {
+        return checkOperation(
+                computeOperations(ResourceType.TRANSACTIONAL_ID, transactionalId),
+                operation,
+                ResourceType.TRANSACTIONAL_ID,
+                transactionalId);
+    }
+
     public boolean isAllowedOnCluster(AclOperation operation) {
         return checkOperation(getClusterOperations(), operation, ResourceType.CLUSTER, ResourcePattern.CLUSTER_NAME);
     }
 
     /**
-     * Unlike the {@code isAllowed} methods, this and the next two record no denial. They filter listings and test
+     * Unlike the {@code isAllowed} methods, this and the next three record no denial. They filter listings and test
      * alternatives.
      */
     public boolean hasTopicOperation(AclOperation operation, String topicName) {
@@ -106,6 +114,10 @@ public final class Permissions {
 
     public boolean hasGroupOperation(AclOperation operation, String groupId) {
         return (getGroupOperations(groupId) & operation.getBit()) != 0;
+    }
+
+    public boolean hasTransactionalIdOperation(AclOperation operation, String transactionalId) {
+        return (computeOperations(ResourceType.TRANSACTIONAL_ID, transactionalId) & operation.getBit()) != 0;
     }
 
     public boolean hasClusterOperation(AclOperation operation) {

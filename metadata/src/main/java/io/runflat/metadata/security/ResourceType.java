@@ -3,7 +3,7 @@ package io.runflat.metadata.security;
 import io.runflat.common.WireTag;
 import io.runflat.common.codec.EnumTags;
 
-/** Kafka's resource types in the order of their codes. ACLs for the last three are stored but protect nothing. */
+/** Kafka's resource types in the order of their codes. ACLs for the last two are stored but protect nothing. */
 public enum ResourceType {
     @WireTag(0)
     TOPIC,
