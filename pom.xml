@@ -21,6 +21,7 @@
     <module>transport</module>
     <module>testkit</module>
     <module>storage</module>
+    <module>object-store</module>
     <module>metadata</module>
     <module>placement</module>
     <module>controller-protocol</module>
@@ -42,6 +43,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <aws.version>2.59.7</aws.version>
     <kafka.version>4.4.0</kafka.version>
     <netty.version>4.2.22.Final</netty.version>
     <zstd.version>1.5.7-17</zstd.version>
@@ -80,6 +82,11 @@
       <dependency>
         <groupId>io.runflat</groupId>
         <artifactId>runflat-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.runflat</groupId>
+        <artifactId>runflat-object-store</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

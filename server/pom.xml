@@ -22,6 +22,10 @@
       <artifactId>runflat-controller</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.runflat</groupId>
+      <artifactId>runflat-object-store</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
     </dependency>

@@ -29,6 +29,7 @@ class ModuleOrderTest {
             "placement",
             "metadata",
             "storage",
+            "objectstore",
             "transport",
             "common");
 

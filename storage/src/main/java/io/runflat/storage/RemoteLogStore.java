@@ -1,0 +1,16 @@
+package io.runflat.storage;
+
+import io.runflat.common.PartitionId;
+
+/** One shard's access to the object store. Owned by the shard's event loop. */
+public interface RemoteLogStore {
+    /**
+     * Does no I/O.
+     *
+     * @param readListener runs when a read that returned {@link ReadStatus#PENDING} may have another result
+     */
+    RemoteLog openLog(PartitionId partitionId, Runnable readListener);
+
+    /** Whether the latest requests have succeeded. A caller may then prefer the store to a peer. */
+    boolean isAvailable();
+}
