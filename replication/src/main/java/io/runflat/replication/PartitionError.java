@@ -23,5 +23,9 @@ public enum PartitionError {
     TOO_MANY_PRODUCERS,
     /** See {@link AppendRequest#setViolatesTopicRules}. Nothing was appended. */
     TOPIC_RULE_VIOLATED,
+    /** The coordinator has no ongoing transaction that may write to the partition. */
+    TRANSACTION_ABORTABLE,
+    /** The producer ID does not belong to the request's transactional ID. */
+    INVALID_PRODUCER_ID_MAPPING,
     OFFSET_OUT_OF_RANGE
 }

@@ -57,6 +57,8 @@ public final class Partitions {
             case INVALID_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
             case OUT_OF_ORDER_SEQUENCE_NUMBER -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
             case TOPIC_RULE_VIOLATED -> Errors.INVALID_RECORD;
+            case TRANSACTION_ABORTABLE -> Errors.TRANSACTION_ABORTABLE;
+            case INVALID_PRODUCER_ID_MAPPING -> Errors.INVALID_PRODUCER_ID_MAPPING;
             case OFFSET_OUT_OF_RANGE -> Errors.OFFSET_OUT_OF_RANGE;
         };
     }

@@ -20,6 +20,9 @@ import io.runflat.replication.status.BackfillProgress;
 import io.runflat.replication.status.BackfillTracker;
 import io.runflat.replication.status.BrokerStatus;
 import io.runflat.replication.status.StatusService;
+import io.runflat.replication.transaction.BrokerTransactionRouter;
+import io.runflat.replication.transaction.TransactionResponse;
+import io.runflat.replication.transaction.TransactionRouter;
 import io.runflat.storage.DataDirectory;
 import io.runflat.transport.Transport;
 import io.runflat.transport.multiplex.Multiplexer;
@@ -36,6 +39,7 @@ public final class ReplicaManager implements Shards, MetadataListener {
     private final BackfillTracker backfillTracker;
     private final List<ShardContext> contexts;
     private final List<CommitStallMonitor> stallMonitors;
+    private final BrokerTransactionRouter transactionRouter;
     private volatile ClusterImage image = ClusterImage.EMPTY;
 
     /** @param maxCatchUpBytes a follower with a larger backlog joins at the high watermark */
@@ -55,6 +59,8 @@ public final class ReplicaManager implements Shards, MetadataListener {
                 .map(loop -> new ShardContext(brokerId, loop, leaderThrottle, followerThrottle, maxCatchUpBytes))
                 .toList();
         Multiplexer multiplexer = new Multiplexer(brokerId, transport, shardLoops);
+        this.transactionRouter = new BrokerTransactionRouter(
+                contexts, transport, (_, _, callback) -> callback.accept(TransactionResponse.RETRY));
         this.shards = IntStream.range(0, shardLoops.size())
                 .mapToObj(index -> {
                     ShardContext context = contexts.get(index);
@@ -65,6 +71,7 @@ public final class ReplicaManager implements Shards, MetadataListener {
                             index, shardLoops.size(), context, logs, transport, multiplexer, controller, compactor);
                 })
                 .toList();
+        transactionRouter.registerServices(transport);
         this.stallMonitors = shards.stream()
                 .map(shard -> new CommitStallMonitor(contexts.get(shard.getIndex()), shard.getPartitions()))
                 .toList();
@@ -80,6 +87,10 @@ public final class ReplicaManager implements Shards, MetadataListener {
     /** Thread-safe. */
     public BackfillProgress getBackfillProgress() {
         return backfillTracker.getProgress();
+    }
+
+    public TransactionRouter getTransactionRouter() {
+        return transactionRouter;
     }
 
     /** See {@link CommitStallMonitor}. Thread-safe. */
@@ -103,6 +114,7 @@ public final class ReplicaManager implements Shards, MetadataListener {
         for (ReplicaShard shard : shards) {
             shard.getLoop().execute(() -> {
                 shard.applyImage(newImage, delta);
+                transactionRouter.getChannel(shard.getIndex()).onImageApplied();
                 countDown.run();
             });
         }

@@ -1,0 +1,67 @@
+package io.runflat.replication.transaction;
+
+import io.runflat.common.PartitionId;
+import io.runflat.common.WireTag;
+
+/**
+ * A request between a transaction's coordinator and a participant. A participant is a partition; that of a group is its
+ * partition of the offsets topic. Every request is idempotent, and may arrive late or more than once.
+ */
+public sealed interface TransactionRequest {
+    long producerId();
+
+    /** The epoch of the transaction's batches. */
+    short producerEpoch();
+
+    /**
+     * Asks the coordinator for the number of the producer's current transaction.
+     *
+     * <p>The response is {@code REGISTERED} if a committed entry lists the participant, and otherwise {@code GRANTED},
+     * {@code FENCED}, {@code UNKNOWN_PRODUCER} or {@code NOT_IN_TRANSACTION}.
+     *
+     * @param transactionalId the ID that the client is authorized to use
+     * @param metadataVersion a version in which the participant exists
+     * @param canAdd whether the client expects the broker to add the participant (V2), or has added it itself (V1)
+     * @param acceptsGrant whether the coordinator may respond {@code GRANTED} at once, from memory. If not, it responds
+     *     after the commit
+     */
+    @WireTag(0)
+    record RegisterParticipant(
+            String transactionalId,
+            long producerId,
+            short producerEpoch,
+            PartitionId participant,
+            long metadataVersion,
+            boolean canAdd,
+            boolean acceptsGrant)
+            implements TransactionRequest {}
+
+    /**
+     * Asks the coordinator about a transaction that is open at the participant. The response is {@code PENDING},
+     * {@code REGISTERED} after a late registration, or {@code ORPHANED}.
+     *
+     * @param abortsOngoing whether an operator has asked to abort the transaction. If it is ongoing, the coordinator
+     *     first aborts it as it does after a timeout
+     */
+    @WireTag(1)
+    record QueryTransaction(
+            long producerId, short producerEpoch, PartitionId participant, long metadataVersion, boolean abortsOngoing)
+            implements TransactionRequest {}
+
+    /**
+     * Ends a transaction at a participant, which responds {@code APPLIED} once that is committed.
+     *
+     * @param resultEpoch the producer's epoch after the transaction
+     * @param number positive, and higher for each later decision about {@code producerId}
+     * @param coordinatorEpoch the sender's leader epoch. It is only shown to clients
+     */
+    @WireTag(2)
+    record ApplyDecision(
+            long producerId,
+            short producerEpoch,
+            short resultEpoch,
+            long number,
+            boolean isCommit,
+            int coordinatorEpoch)
+            implements TransactionRequest {}
+}
