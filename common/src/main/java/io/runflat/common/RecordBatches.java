@@ -25,6 +25,11 @@ public final class RecordBatches {
 
     public static final short LOG_APPEND_TIME_FLAG = 0x08;
 
+    public static final short TRANSACTIONAL_FLAG = 0x10;
+    public static final short CONTROL_FLAG = 0x20;
+
+    private static final int NO_SEQUENCE = -1;
+
     /** An attribute that Kafka does not define and that no producer can set. */
     private static final short PLACEHOLDER_FLAG = 0x4000;
 
@@ -123,6 +128,25 @@ public final class RecordBatches {
     public static void setLogAppendTime(ByteBuf buffer, int index, long timestampMs) {
         setAttributesAndMaxTimestamp(
                 buffer, index, (short) (getAttributes(buffer, index) | LOG_APPEND_TIME_FLAG), timestampMs);
+    }
+
+    /** Returns whether the batch is part of a transaction or ends one. */
+    public static boolean isTransactional(ByteBuf buffer, int index) {
+        return (getAttributes(buffer, index) & TRANSACTIONAL_FLAG) != 0;
+    }
+
+    /** Returns whether the batch ends a transaction, and has the size that {@link ControlBatches} requires. */
+    public static boolean isControl(ByteBuf buffer, int index) {
+        return (getAttributes(buffer, index) & CONTROL_FLAG) != 0 && getSize(buffer, index) == ControlBatches.SIZE;
+    }
+
+    /** Fills the zeroed header of a control batch whose record follows it. */
+    static void setControlHeader(ByteBuf buffer, int index, long producerId, short producerEpoch, long timestampMs) {
+        buffer.setInt(index + LENGTH, ControlBatches.SIZE - LEADER_EPOCH).setByte(index + MAGIC_INDEX, MAGIC);
+        buffer.setLong(index + BASE_TIMESTAMP, timestampMs).setInt(index + RECORD_COUNT, 1);
+        buffer.setLong(index + PRODUCER_ID, producerId).setShort(index + PRODUCER_EPOCH, producerEpoch);
+        buffer.setInt(index + BASE_SEQUENCE, NO_SEQUENCE);
+        setAttributesAndMaxTimestamp(buffer, index, (short) (TRANSACTIONAL_FLAG | CONTROL_FLAG), timestampMs);
     }
 
     /** Appends a gap batch: one without records, timestamp or producer that occupies {@code offsetCount} offsets. */

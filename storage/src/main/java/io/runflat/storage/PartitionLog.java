@@ -71,6 +71,8 @@ public interface PartitionLog extends BatchReader {
 
     ProducerHistory getProducerHistory();
 
+    TransactionHistory getTransactionHistory();
+
     default LogPosition getEndPosition() {
         return new LogPosition(getEndEpoch(), getEndOffset());
     }

@@ -1,5 +1,7 @@
 package io.runflat.storage.history;
 
+import static io.runflat.common.Checks.checkFormat;
+
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
 import io.runflat.storage.EpochMarker;
@@ -7,11 +9,15 @@ import io.runflat.storage.EpochMarkerCodec;
 import io.runflat.storage.file.FormatVersion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Validates and accumulates the pieces of a {@link HistoryImage}, apart from the tables that it will replace. */
 public final class HistoryBuilder {
     private final List<EpochMarker> markers = new ArrayList<>();
     private final ProducerTable producers = new ProducerTable();
+    private @Nullable TransactionTable transactions;
+
     /** The first {@code truncatedRowCount} rows have no batch at or above this offset. */
     private long truncatedOffset = Long.MAX_VALUE;
 
@@ -28,7 +34,24 @@ public final class HistoryBuilder {
         if (formatVersion != FormatVersion.FIRST && input.isReadable()) {
             EpochMarkerCodec.readIds(input, markers.subList(startIndex, markers.size()));
         }
+        if (formatVersion >= FormatVersion.FOURTH && input.isReadable()) {
+            transactions = Objects.requireNonNullElseGet(transactions, TransactionTable::new);
+            transactions.addImage(TransactionImage.decodePiece(input, nowMs));
+        }
         return this;
+    }
+
+    /**
+     * Returns the table for a log that continues at {@code endOffset}, or null if there were no transactions.
+     *
+     * @throws io.runflat.common.MalformedDataException if it reflects a batch at or above {@code endOffset}
+     */
+    public @Nullable TransactionTable getTransactions(long endOffset) {
+        checkFormat(
+                transactions == null || transactions.endsAtOrBelow(endOffset),
+                "Transaction history is ahead of its log: endOffset=%s",
+                endOffset);
+        return transactions;
     }
 
     /** Removes the batches at or above {@code offset}. A repeated call visits only the rows that were added since. */
@@ -44,7 +67,10 @@ public final class HistoryBuilder {
     }
 
     public HistoryImage createImage(long nowMs) {
-        return new HistoryImage(List.copyOf(markers), producers.captureCommittedRows(nowMs));
+        return new HistoryImage(
+                List.copyOf(markers),
+                producers.captureCommittedRows(nowMs),
+                transactions == null ? TransactionImage.EMPTY : transactions.captureImage(Long.MAX_VALUE, nowMs));
     }
 
     /** Replaces the content of both tables. This builder is unusable afterwards. */

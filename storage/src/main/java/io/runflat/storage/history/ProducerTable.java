@@ -96,12 +96,12 @@ public final class ProducerTable implements ProducerHistory {
     }
 
     /**
-     * Ignores a batch that the table already covers.
+     * Ignores a batch that the table already covers, and a control batch, since sequences continue across it.
      *
      * @param epochStartOffset where the batch's leader epoch starts
      */
     public void recordBatch(ByteBuf buffer, int index, long epochStartOffset, long nowMs) {
-        if (RecordBatches.getProducerId(buffer, index) >= 0) {
+        if (RecordBatches.getProducerId(buffer, index) >= 0 && !RecordBatches.isControl(buffer, index)) {
             long logAppendTimeMs = RecordBatches.hasLogAppendTime(buffer, index)
                     ? RecordBatches.getMaxTimestamp(buffer, index)
                     : RowArray.NO_TIMESTAMP;

@@ -56,6 +56,7 @@ public final class LogCodec {
         restoreSkip(log, committedOffset);
         // The image's rows cover its committed batches, which would give an expired producer an outdated row.
         log.producers.replaceWith(committedProducers);
+        log.transactions = parts.history.getTransactions(committedOffset);
         for (ByteBuf run : parts.unflushedRuns) {
             appendBatches(log, run, nowMs);
         }

@@ -18,6 +18,8 @@ import io.runflat.storage.history.EpochTable;
 import io.runflat.storage.history.HistoryBuilder;
 import io.runflat.storage.history.HistoryImage;
 import io.runflat.storage.history.ProducerTable;
+import io.runflat.storage.history.TransactionImage;
+import io.runflat.storage.history.TransactionTable;
 import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.memory.LogTail;
 import io.runflat.storage.memory.ShardMemory;
@@ -44,6 +46,10 @@ public final class LogState {
     final ProducerTable producers = new ProducerTable();
     final ExtentMap extents = new ExtentMap();
     final LogIntegrity integrity = new LogIntegrity();
+
+    /** Null until the log has a transactional batch. */
+    @Nullable
+    TransactionTable transactions;
 
     /** The version of the last WAL entry. */
     long version;
@@ -136,6 +142,10 @@ public final class LogState {
         receivedHistory = null;
         producers.recordBatch(
                 source, index, epochs.findEpochStartOffset(RecordBatches.getLeaderEpoch(source, index)), nowMs);
+        if (RecordBatches.isTransactional(source, index)) {
+            transactions = Objects.requireNonNullElseGet(transactions, TransactionTable::new);
+            transactions.recordBatch(source, index, nowMs);
+        }
         return tail.appendBatch(source, index, length);
     }
 
@@ -202,7 +212,14 @@ public final class LogState {
     private void appendHole(long endOffset, long sizeBytes, long maxTimestampMs) {
         addHole(new OffsetRange(tail.getEndOffset(), endOffset), sizeBytes, maxTimestampMs);
         tail.skipTo(endOffset);
-        producers.advanceCommittedOffset(endOffset);
+        commitHistories(endOffset);
+    }
+
+    private void commitHistories(long committedOffset) {
+        producers.advanceCommittedOffset(committedOffset);
+        if (transactions != null) {
+            transactions.advanceCommittedOffset(committedOffset);
+        }
     }
 
     /** {@code range} lies above all extents, and the tail lacks it. */
@@ -224,6 +241,9 @@ public final class LogState {
                 tail.getEndOffset());
         tail.truncateTo(offset);
         producers.truncateTo(offset);
+        if (transactions != null) {
+            transactions.truncateTo(offset);
+        }
         integrity.removeDamage(offset, Long.MAX_VALUE);
         epochs.removeEpochsAbove(position.epoch());
     }
@@ -242,6 +262,9 @@ public final class LogState {
                 startOffset);
         generation++;
         producers.removeBatchesFrom(offset, 0);
+        if (transactions != null) {
+            transactions.rollBackTo(offset);
+        }
         tail.rollBackTo(offset);
         truncateTo(position);
         return extents.removeFrom(offset);
@@ -255,7 +278,7 @@ public final class LogState {
                     offset,
                     tail.getEndOffset());
             tail.advanceCommittedOffset(offset);
-            producers.advanceCommittedOffset(offset);
+            commitHistories(offset);
         }
     }
 
@@ -277,6 +300,9 @@ public final class LogState {
             firstBatchOffset = Math.max(firstBatchOffset, extent != null ? extent.startOffset() : startOffset);
         }
         epochs.removeEpochsEndingBelow(firstBatchOffset);
+        if (transactions != null) {
+            transactions.advanceStartOffset(firstBatchOffset);
+        }
         integrity.removeDamage(0, firstBatchOffset);
     }
 
@@ -372,7 +398,7 @@ public final class LogState {
         return discardData(start.offset());
     }
 
-    /** Replaces the epoch and producer histories, or throws before it changes anything. */
+    /** Replaces the histories, or throws before it changes anything. */
     private void installReceivedHistory(LogPosition start) {
         HistoryBuilder history = getReceivedHistory();
         LogPosition lastMarker = history.getLastEpochMarker();
@@ -381,6 +407,7 @@ public final class LogState {
                 "Snapshot has an epoch marker after its start: lastMarker=%s, start=%s",
                 lastMarker,
                 start);
+        transactions = history.getTransactions(start.offset());
         receivedHistory = null;
         history.removeBatchesFrom(start.offset());
         history.moveTo(epochs, producers);
@@ -405,7 +432,10 @@ public final class LogState {
         receivedHistory = parts.receivedHistory;
     }
 
-    HistoryImage captureHistory(long maxMarkerOffset, long nowMs) {
-        return new HistoryImage(epochs.listEpochMarkers(maxMarkerOffset), producers.captureCommittedRows(nowMs));
+    HistoryImage captureHistory(long maxOffset, long nowMs) {
+        return new HistoryImage(
+                epochs.listEpochMarkers(maxOffset),
+                producers.captureCommittedRows(nowMs),
+                transactions == null ? TransactionImage.EMPTY : transactions.captureImage(maxOffset, nowMs));
     }
 }

@@ -44,6 +44,9 @@ final class ProducerExpirer {
         }
         for (LogState log : logs) {
             log.producers.expireInheritedRows(nowMs - EARLY_EXPIRATION_MS);
+            if (log.transactions != null) {
+                log.transactions.expireProducers(nowMs - EARLY_EXPIRATION_MS);
+            }
             if (quota.isNearLimit(log.partitionId.topicId())) {
                 CodeProbes.recordHit("storage.early_producer_expiration");
                 log.producers.expireProducers(nowMs - earlyTimeoutMs, log.tail.getCommittedOffset());

@@ -23,9 +23,11 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.ReadStatus;
 import io.runflat.storage.SnapshotPiece;
+import io.runflat.storage.TransactionHistory;
 import io.runflat.storage.WalBypass;
 import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.history.HistoryBuilder;
+import io.runflat.storage.history.TransactionTable;
 import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.memory.TailChunk;
 import io.runflat.storage.segment.Segment;
@@ -146,6 +148,11 @@ final class WalBackedLog implements PartitionLog {
     @Override
     public ProducerHistory getProducerHistory() {
         return state.producers;
+    }
+
+    @Override
+    public TransactionHistory getTransactionHistory() {
+        return state.transactions == null ? TransactionTable.EMPTY : state.transactions;
     }
 
     @Override
