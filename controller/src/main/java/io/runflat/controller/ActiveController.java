@@ -29,9 +29,11 @@ import io.runflat.control.protocol.Heartbeat;
 import io.runflat.control.protocol.Outcome;
 import io.runflat.control.protocol.RegisterBrokerRequest;
 import io.runflat.control.protocol.ReportPositionsRequest;
+import io.runflat.control.protocol.ReportRemoteStoreRequest;
 import io.runflat.control.protocol.UnregisterBrokerRequest;
 import io.runflat.controller.admin.BrokerConfigControl;
 import io.runflat.controller.admin.GroupConfigControl;
+import io.runflat.controller.admin.RemoteStorageControl;
 import io.runflat.controller.admin.ReplacedIsrs;
 import io.runflat.controller.admin.Revocations;
 import io.runflat.controller.admin.SecurityControl;
@@ -238,6 +240,8 @@ final class ActiveController {
             case AlterPartitionsRequest request -> serveRequest(request, proposals::alterPartitions, responder);
             case ReportPositionsRequest request -> serveRequest(request, recoveries::reportPositions, responder);
             case AllocateProducerIdsRequest request -> serveRequest(request, this::allocateProducerIds, responder);
+            case ReportRemoteStoreRequest request ->
+                serveRequest(request, _ -> RemoteStorageControl.applyReport(writer, request), responder);
             case DescribeQuorumRequest request -> serveRequest(request, _ -> describeQuorum(), responder);
             case CreateTopicsRequest request ->
                 deferredRequests.runOrDefer(

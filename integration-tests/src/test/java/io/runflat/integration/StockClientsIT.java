@@ -108,9 +108,9 @@ class StockClientsIT {
     }
 
     @Test
-    void rejectsTieredStorage() {
+    void rejectsTieredStorageWithoutAnObjectStore() {
         NewTopic topic = new NewTopic("tiered", 1, (short) 3).configs(Map.of("remote.storage.enable", "true"));
-        assertThatThrownBy(() -> clients.createTopic(topic)).hasMessageContaining("tiered storage is not supported");
+        assertThatThrownBy(() -> clients.createTopic(topic)).hasMessageContaining("needs an object store");
     }
 
     @Test

@@ -28,6 +28,7 @@ public record ClusterImage(
         BrokerOverrides overrides,
         SortedMap<String, MetadataRecord.TopicTombstone> tombstones,
         int clusterVersion,
+        RemoteStorageState remoteStorage,
         @Nullable Changes changes) {
     /** The topics that may differ from those of the image with {@code previousVersion}; see {@link MetadataDelta}. */
     public record Changes(long previousVersion, List<TopicId> topicIds) {}
@@ -43,7 +44,7 @@ public record ClusterImage(
             Collections.emptySortedMap(),
             ClusterVersion.INITIAL);
 
-    /** Creates an image whose changes are unknown. */
+    /** Creates an image without an object store, whose changes are unknown. */
     public ClusterImage(
             long formationId,
             long version,
@@ -64,6 +65,7 @@ public record ClusterImage(
                 overrides,
                 tombstones,
                 clusterVersion,
+                RemoteStorageState.EMPTY,
                 null);
     }
 
@@ -111,7 +113,16 @@ public record ClusterImage(
 
     private List<Object> listContent() {
         return List.of(
-                formationId, version, brokers, topics, topicsByName, security, overrides, tombstones, clusterVersion);
+                formationId,
+                version,
+                brokers,
+                topics,
+                topicsByName,
+                security,
+                overrides,
+                tombstones,
+                clusterVersion,
+                remoteStorage);
     }
 
     public boolean hasLogSearch() {

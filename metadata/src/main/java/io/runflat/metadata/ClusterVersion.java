@@ -52,5 +52,8 @@ public final class ClusterVersion {
     /** Logs may hold transactions, and the offsets topic their coordinators' state. */
     public static final int TRANSACTIONS = 4;
 
+    /** Topics may be tiered, and the metadata holds a {@link RemoteStorageState}. */
+    public static final int TIERED_STORAGE = 4;
+
     private ClusterVersion() {}
 }

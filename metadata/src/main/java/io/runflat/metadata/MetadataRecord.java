@@ -163,6 +163,14 @@ public sealed interface MetadataRecord {
     @WireTag(55)
     record ExpectedBrokers(List<Integer> brokerIds) implements MetadataRecord {}
 
+    /** See {@link RemoteStorageState#storeId}. Requires {@link ClusterVersion#TIERED_STORAGE}. */
+    @WireTag(70)
+    record RemoteStoreIdentity(long storeId) implements MetadataRecord {}
+
+    /** Adds a topic to {@link RemoteStorageState#deletedTopicIds}, or removes it. */
+    @WireTag(71)
+    record RemoteTopicDeletion(TopicId id, boolean isPending) implements MetadataRecord {}
+
     @WireTag(20)
     record AclAddition(Acl acl) implements MetadataRecord {}
 

@@ -42,6 +42,7 @@ public final class MetadataState {
     private final SecurityState security = new SecurityState();
     private MetadataRecord.Formation formation = new MetadataRecord.Formation(NO_FORMATION_ID, "");
     private BrokerOverrides overrides = BrokerOverrides.EMPTY;
+    private RemoteStorageState remoteStorage = RemoteStorageState.EMPTY;
     private Set<Integer> expectedBrokerIds = new TreeSet<>();
     private int clusterVersion = ClusterVersion.INITIAL;
     private int partitionCount;
@@ -87,6 +88,9 @@ public final class MetadataState {
             case MetadataRecord.InitialLeaderEpoch epoch -> applyInitialLeaderEpoch(epoch);
             case MetadataRecord.NextProducerId next -> nextProducerId = next.producerId();
             case MetadataRecord.RunningTime time -> runningTime = time;
+            case MetadataRecord.RemoteStoreIdentity identity ->
+                remoteStorage = remoteStorage.withStoreId(identity.storeId());
+            case MetadataRecord.RemoteTopicDeletion deletion -> remoteStorage = remoteStorage.withDeletion(deletion);
             case MetadataRecord.AclAddition addition -> security.addAcl(addition.acl());
             case MetadataRecord.AclRemoval removal -> security.removeAcl(removal.acl());
             case MetadataRecord.Credential change -> security.setCredential(change.key(), change.credential());
@@ -176,6 +180,7 @@ public final class MetadataState {
         overrides.valuesByBroker().forEach((id, values) -> records.add(new MetadataRecord.BrokerConfig(id, values)));
         overrides.valuesByGroup().forEach((id, values) -> records.add(new MetadataRecord.GroupConfig(id, values)));
         records.addAll(security.createRecords());
+        records.addAll(remoteStorage.createRecords());
         records.addAll(tombstones.values());
         records.addAll(replacedIsrs.values());
         deletedTopicNames.forEach(name -> records.add(new MetadataRecord.InitialLeaderEpoch(initialLeaderEpoch, name)));
@@ -206,6 +211,7 @@ public final class MetadataState {
                 overrides,
                 Collections.unmodifiableSortedMap(new TreeMap<>(tombstones)),
                 clusterVersion,
+                remoteStorage,
                 changes);
     }
 
@@ -259,6 +265,10 @@ public final class MetadataState {
 
     public BrokerOverrides getBrokerOverrides() {
         return overrides;
+    }
+
+    public RemoteStorageState getRemoteStorage() {
+        return remoteStorage;
     }
 
     public int getInitialLeaderEpoch() {

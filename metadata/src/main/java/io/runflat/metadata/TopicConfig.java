@@ -28,6 +28,8 @@ public record TopicConfig(
         @Nullable Map<String, String> creationDefaults) {
     public static final TopicConfig DEFAULT = create(Map.of(), Map.of());
 
+    private static final long SAME_AS_TOTAL_LIMIT = -2;
+
     /** Where an effective value comes from, in order of precedence. */
     public enum Source {
         TOPIC,
@@ -66,6 +68,25 @@ public record TopicConfig(
 
     public boolean isCompacted() {
         return getValue(TopicSetting.CLEANUP_POLICY).contains("compact");
+    }
+
+    public boolean isTiered() {
+        return getValue(TopicSetting.REMOTE_STORAGE_ENABLE).equals("true");
+    }
+
+    /** Returns -1 for no limit. */
+    public long getLocalRetentionMs() {
+        return resolveLocalLimit(TopicSetting.LOCAL_RETENTION_MS, retentionMs);
+    }
+
+    /** Returns -1 for no limit. */
+    public long getLocalRetentionBytes() {
+        return resolveLocalLimit(TopicSetting.LOCAL_RETENTION_BYTES, retentionBytes);
+    }
+
+    private long resolveLocalLimit(TopicSetting setting, long totalLimit) {
+        long limit = Long.parseLong(getValue(setting));
+        return limit == SAME_AS_TOTAL_LIMIT ? totalLimit : limit;
     }
 
     public boolean allowsQuorumCommit() {

@@ -85,6 +85,20 @@ public enum TopicSetting {
             "",
             requireReplicaList(),
             "The replicas that, as leaders, throttle the catch-up of their followers."),
+    LOCAL_RETENTION_BYTES(
+            "local.retention.bytes",
+            null,
+            Type.LONG,
+            "-2",
+            requireRange(-2, Long.MAX_VALUE),
+            "The size of a tiered replica above which uploaded segments leave the disk. -1 is no limit, and -2 is retention.bytes."),
+    LOCAL_RETENTION_MS(
+            "local.retention.ms",
+            null,
+            Type.LONG,
+            "3600000",
+            requireRange(-2, Long.MAX_VALUE),
+            "The age above which uploaded segments leave the disk. -1 is no limit, and -2 is retention.ms."),
     MAX_COMPACTION_LAG_MS(
             "max.compaction.lag.ms",
             "log.cleaner.max.compaction.lag.ms",
@@ -153,8 +167,8 @@ public enum TopicSetting {
             null,
             Type.BOOLEAN,
             "false",
-            requireChoice("tiered storage is not supported", "false"),
-            "Tiered storage is not supported."),
+            requireChoice("the value is not a boolean", "true", "false"),
+            "Whether committed records are uploaded to the object store. It cannot be turned off again."),
     RETENTION_BYTES(
             "retention.bytes",
             "log.retention.bytes",

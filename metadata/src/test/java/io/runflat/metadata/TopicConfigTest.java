@@ -35,7 +35,7 @@ class TopicConfigTest {
         "min.cleanable.dirty.ratio, NaN, expected a number from 0 to 1",
         "unclean.leader.election.enable, TRUE, unclean election is not supported",
         "compression.type, brotli, the codec is unknown",
-        "remote.storage.enable, true, tiered storage is not supported",
+        "remote.storage.enable, yes, the value is not a boolean",
         "no.such.setting, true, no.such.setting is not supported",
         "min.insync.replicas, 0, expected an integer from 1",
         "retention.ms, 1d, retention.ms=1d"

@@ -23,6 +23,7 @@ import io.runflat.control.protocol.DescribeQuorumRequest;
 import io.runflat.control.protocol.ElectLeadersRequest;
 import io.runflat.control.protocol.RegisterBrokerRequest;
 import io.runflat.control.protocol.ReportPositionsRequest;
+import io.runflat.control.protocol.ReportRemoteStoreRequest;
 import io.runflat.control.protocol.UnregisterBrokerRequest;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.GroupSetting;
@@ -130,6 +131,7 @@ public final class AdminResources {
                     RegisterBrokerRequest _,
                     AlterPartitionsRequest _,
                     ReportPositionsRequest _,
+                    ReportRemoteStoreRequest _,
                     AllocateProducerIdsRequest _,
                     DescribeQuorumRequest _ -> {}
         }

@@ -20,6 +20,7 @@ public sealed interface ControllerRequest<R>
                 ElectLeadersRequest,
                 RegisterBrokerRequest,
                 ReportPositionsRequest,
+                ReportRemoteStoreRequest,
                 UnregisterBrokerRequest {
     /** Creates the response for a request that was rejected as a whole or whose outcome is unknown. */
     R createErrorResponse(ControllerError error);

@@ -71,6 +71,7 @@ public final class TopicConfigControl {
             TopicConfig current = topic.getConfig();
             TopicConfig requested = computeConfig(current, alteration, defaults);
             TopicValidation.checkCompaction(topic.getName(), requested);
+            TopicValidation.checkTiering(writer.getState(), topic.getName(), current, requested);
             TopicConfig config = defaults.raiseRetention(requested, current.brokerDefaults());
             if (config.retentionMs() != current.retentionMs() || config.retentionBytes() != current.retentionBytes()) {
                 TopicValidation.checkNotInternal(topic, "change the retention of");

@@ -98,6 +98,7 @@ public final class TopicControl {
         TopicConfig requested = TopicValidation.parseConfig(
                 state, topic.settings(), request.defaults().settings());
         TopicValidation.checkCompaction(topic.name(), requested);
+        TopicValidation.checkTiering(state, topic.name(), TopicConfig.DEFAULT, requested);
         TopicConfig config =
                 BrokerDefaults.collectDefaults(state).raiseRetention(requested, requested.brokerDefaults());
         Layout layout = resolveLayout(topic, request.defaults());
@@ -239,6 +240,9 @@ public final class TopicControl {
         LOG.info("Deleting topic {} with ID {}", topic.getName(), topicId);
         writer.writeRecord(new MetadataRecord.InitialLeaderEpoch(initialLeaderEpoch, topic.getName()));
         writer.writeRecord(new MetadataRecord.TopicRemoval(topicId));
+        if (topic.getConfig().isTiered()) {
+            writer.writeRecord(new MetadataRecord.RemoteTopicDeletion(topicId, /* isPending= */ true));
+        }
         tombstones.addTombstone(topic);
         return topic.getName();
     }

@@ -54,17 +54,43 @@ public final class TopicValidation {
 
     public static TopicConfig parseConfig(
             MetadataState state, Map<String, String> overrides, Map<String, String> brokerDefaults) {
-        if (overrides.containsKey(TopicSetting.COMMIT_RULE.getName())
-                && state.getClusterVersion() < ClusterVersion.QUORUM_COMMIT) {
-            throw new RejectionException(
-                    ControllerError.INVALID_CONFIG,
-                    "commit.rule needs cluster version " + ClusterVersion.QUORUM_COMMIT + ", but the version is "
-                            + state.getClusterVersion() + "; upgrade every node first");
-        }
+        checkClusterVersion(state, overrides, TopicSetting.COMMIT_RULE, ClusterVersion.QUORUM_COMMIT);
+        checkClusterVersion(state, overrides, TopicSetting.LOCAL_RETENTION_BYTES, ClusterVersion.TIERED_STORAGE);
+        checkClusterVersion(state, overrides, TopicSetting.LOCAL_RETENTION_MS, ClusterVersion.TIERED_STORAGE);
         try {
             return TopicConfig.create(overrides, brokerDefaults);
         } catch (IllegalArgumentException e) {
             throw new RejectionException(ControllerError.INVALID_CONFIG, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static void checkClusterVersion(
+            MetadataState state, Map<String, String> overrides, TopicSetting setting, int minVersion) {
+        if (overrides.containsKey(setting.getName()) && state.getClusterVersion() < minVersion) {
+            throw new RejectionException(
+                    ControllerError.INVALID_CONFIG,
+                    setting.getName() + " needs cluster version " + minVersion + ", but the version is "
+                            + state.getClusterVersion() + "; upgrade every node first");
+        }
+    }
+
+    public static void checkTiering(MetadataState state, String topicName, TopicConfig current, TopicConfig requested) {
+        String violation = null;
+        if (!requested.isTiered()) {
+            violation = current.isTiered()
+                    ? "remote.storage.enable cannot be turned off: the older records of " + topicName
+                            + " may be only in the object store"
+                    : null;
+        } else if (topicName.equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
+            violation = "Cannot set remote.storage.enable=true for internal topic " + topicName;
+        } else if (requested.isCompacted()) {
+            violation = "remote.storage.enable=true cannot be combined with cleanup.policy=compact";
+        } else if (state.getRemoteStorage().storeId() == null) {
+            violation =
+                    "remote.storage.enable=true needs an object store, but no broker has reached one. Set remote.storage.url on every broker, and check their logs for errors";
+        }
+        if (violation != null) {
+            throw new RejectionException(ControllerError.INVALID_CONFIG, violation);
         }
     }
 
