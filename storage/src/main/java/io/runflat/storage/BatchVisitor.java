@@ -12,4 +12,7 @@ public interface BatchVisitor {
 
     /** The replica has not copied these offsets from a peer yet. {@code endOffset} is exclusive. */
     void visitAbsentRange(long startOffset, long endOffset);
+
+    /** Only the remote store has these offsets. {@code endOffset} is exclusive. */
+    default void visitRemoteRange(long startOffset, long endOffset) {}
 }

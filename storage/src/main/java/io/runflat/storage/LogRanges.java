@@ -13,8 +13,15 @@ import org.jspecify.annotations.Nullable;
  * offset. Every other batch has the same offsets on all replicas, so any replica can supply any range.
  */
 public interface LogRanges {
-    /** In offset order, without lost and deleted offsets. */
+    /** In offset order, without lost, remote and deleted offsets. */
     List<AbsentRange> listAbsentRanges();
+
+    /** Returns the first consecutive remote offsets at or above {@code offset}. */
+    @Nullable
+    OffsetRange findRemoteRange(long offset);
+
+    /** Allocates state that only a tiered log needs. */
+    RemoteRanges getRemote();
 
     default long getAbsentBytes() {
         return listAbsentRanges().stream()

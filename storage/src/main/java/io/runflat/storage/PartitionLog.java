@@ -181,6 +181,10 @@ public interface PartitionLog extends BatchReader {
      */
     void appendLostRange(LostRange lost);
 
+    /** Null unless the log has adopted one since it was last reset; see {@link RemoteRanges}. */
+    @Nullable
+    RemoteHead getRemoteHead();
+
     LogDamage getDamage();
 
     LogRanges getRanges();

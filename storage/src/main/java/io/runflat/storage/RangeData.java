@@ -15,6 +15,11 @@ public sealed interface RangeData {
     /** The log is certain to have no good copy from the requested offset up to {@code endOffset}. */
     record Missing(long endOffset) implements RangeData {}
 
+    /**
+     * The log holds no good copy of the requested offset, but its {@link RemoteHead} covers it up to {@code endOffset}.
+     */
+    record Remote(long endOffset) implements RangeData {}
+
     /** The log cannot tell now whether it has the data. */
     record Unavailable() implements RangeData {}
 }

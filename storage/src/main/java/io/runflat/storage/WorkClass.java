@@ -18,7 +18,13 @@ public enum WorkClass {
      * may write to half of a full directory's reserve.
      */
     NEEDED_COMPACTION(1),
-    SCRUB(1);
+    SCRUB(1),
+    /** Segment reads for the uploads that reduce a backlog. */
+    UPLOAD(8),
+    /**
+     * Segment reads for the uploads that keep pace with a log's growth. Like a flush, they are not limited or charged.
+     */
+    NEEDED_UPLOAD(1);
 
     private final int weight;
 

@@ -207,6 +207,14 @@ final class DumpCommand extends OperatorCommand {
             }
         }
 
+        @Override
+        public void visitRemoteRange(long startOffset, long endOffset) {
+            if (startOffset <= toOffset) {
+                printProgress(
+                        partitionId + " has " + new OffsetRange(startOffset, endOffset) + " only in the object store");
+            }
+        }
+
         private void printBatch(ByteBuf buffer, int index) {
             printRow(new BatchRow(
                     topicId,

@@ -80,6 +80,7 @@ public final class LogComparison {
         }
         switch (data) {
             case RangeData.Missing missing -> compareFrom(missing.endOffset());
+            case RangeData.Remote remote -> compareFrom(remote.endOffset());
             case RangeData.Unavailable _ -> reportMatch(offset);
             case RangeData.Records _ when client.isClosed() -> reportMatch(offset);
             case RangeData.Records records -> {
@@ -108,6 +109,7 @@ public final class LogComparison {
         } else {
             switch (response.data()) {
                 case RangeData.Missing missing -> compareFrom(missing.endOffset());
+                case RangeData.Remote remote -> compareFrom(remote.endOffset());
                 case RangeData.Unavailable _ -> reportMatch(offset);
                 case RangeData.Records records ->
                     compareBatches(localBatches, records.data().slice());

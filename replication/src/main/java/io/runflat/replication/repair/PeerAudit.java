@@ -141,6 +141,7 @@ final class PeerAudit {
                     yield records.range().endOffset();
                 }
                 case RangeData.Missing missing -> missing.endOffset();
+                case RangeData.Remote remote -> remote.endOffset();
                 default -> 0;
             };
         }

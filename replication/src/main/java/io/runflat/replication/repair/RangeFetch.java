@@ -212,7 +212,7 @@ final class RangeFetch {
             // Batches of another epoch are an uncommitted suffix.
             case RangeData.Records _ -> skipLackingPeer(peerId, Long.MAX_VALUE);
             case RangeData.Missing missing -> skipLackingPeer(peerId, missing.endOffset());
-            case RangeData.Unavailable _ -> remainingPeers.remove();
+            case RangeData.Unavailable _, RangeData.Remote _ -> remainingPeers.remove();
         }
     }
 

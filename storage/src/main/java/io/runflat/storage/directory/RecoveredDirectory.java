@@ -350,6 +350,9 @@ final class RecoveredDirectory implements DataDirectory {
                 + services.segmentFiles().getSharedFiles().getCopyReserveBytes();
         long usableBytes = context.fileSystem().getUsableBytes(context.path());
         context.status().recordSpaceCheck(usableBytes < requiredBytes);
+        if (context.status().needsUsageChecks()) {
+            context.status().recordUsage(usableBytes, context.fileSystem().getTotalBytes(context.path()));
+        }
         context.status().setSpareBytes(usableBytes - requiredBytes - reserveBytes);
     }
 

@@ -74,7 +74,7 @@ public final class BackgroundBudget {
      * a task. Requests of one class are granted in order.
      */
     public void requestBytes(WorkClass workClass, long sizeBytes, Runnable onGranted) {
-        if (workClass == WorkClass.NEEDED_COMPACTION) {
+        if (workClass == WorkClass.NEEDED_COMPACTION || workClass == WorkClass.NEEDED_UPLOAD) {
             synchronized (this) {
                 queues.get(workClass.ordinal()).grantedBytes += sizeBytes;
             }

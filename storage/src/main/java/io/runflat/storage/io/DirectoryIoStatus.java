@@ -22,6 +22,8 @@ public final class DirectoryIoStatus {
     private final AtomicInteger remainingFullChecks = new AtomicInteger();
     private volatile boolean full;
     private final AtomicLong spareBytes = new AtomicLong(-1);
+    private volatile boolean usageNeeded;
+    private volatile boolean mostlyUsed;
     private volatile boolean degraded;
     private volatile boolean closed;
 
@@ -92,6 +94,24 @@ public final class DirectoryIoStatus {
     /** Counts a write before the next space check does, so that a fast copy cannot fill the directory meanwhile. */
     public void consumeSpareBytes(long sizeBytes) {
         spareBytes.addAndGet(-sizeBytes);
+    }
+
+    /** Returns whether the last check found more than 80% of the volume in use. */
+    public boolean isMostlyUsed() {
+        return mostlyUsed;
+    }
+
+    /** Only a directory with a tiered log needs {@link #isMostlyUsed}. */
+    public void requestUsageChecks() {
+        usageNeeded = true;
+    }
+
+    public boolean needsUsageChecks() {
+        return usageNeeded;
+    }
+
+    public void recordUsage(long usableBytes, long totalBytes) {
+        mostlyUsed = usableBytes < totalBytes / 5;
     }
 
     public void setDegraded(boolean value) {

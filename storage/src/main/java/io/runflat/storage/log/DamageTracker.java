@@ -8,6 +8,7 @@ import io.runflat.storage.LostRange;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
+import io.runflat.storage.RemoteHead;
 import io.runflat.storage.history.BatchSequence;
 import io.runflat.storage.segment.Extent;
 import io.runflat.storage.segment.IndexEntry;
@@ -66,6 +67,11 @@ final class DamageTracker implements LogDamage {
         long endOffset = extent != null && !extent.isHeld()
                 ? extent.endOffset()
                 : integrity.corruptRanges.findEndOfRange(offset);
+        RemoteHead head = state.getRemoteHead();
+        OffsetRange covered = head == null ? null : head.findCoveredRange(offset);
+        if (covered != null) {
+            endOffset = Math.min(endOffset, covered.startOffset());
+        }
         boolean isNew = addLostRange(offset, Math.min(range.endOffset(), endOffset));
         if (isNew) {
             shard.loop.execute(() -> {

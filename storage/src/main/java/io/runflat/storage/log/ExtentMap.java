@@ -5,6 +5,7 @@ import static io.runflat.common.Checks.checkState;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.PartitionId;
 import io.runflat.storage.OffsetRange;
+import io.runflat.storage.RemoteHead;
 import io.runflat.storage.segment.Extent;
 import io.runflat.storage.segment.IndexEntry;
 import io.runflat.storage.segment.Replacement;
@@ -99,6 +100,26 @@ final class ExtentMap {
                 .filter(Extent::isHeld)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /**
+     * Returns the first consecutive offsets at or above {@code offset} that are in holes and that {@code head} covers.
+     */
+    @Nullable
+    OffsetRange findCoveredHoles(RemoteHead head, long offset) {
+        OffsetRange found = null;
+        for (Extent hole : holesByEndOffset.tailMap(offset, false).values()) {
+            OffsetRange covered = head.findCoveredRange(Math.max(offset, hole.startOffset()));
+            if (covered == null || (found != null && covered.startOffset() > found.endOffset())) {
+                break;
+            }
+            if (covered.startOffset() < hole.endOffset()) {
+                found = new OffsetRange(
+                        found == null ? covered.startOffset() : found.startOffset(),
+                        Math.min(covered.endOffset(), hole.endOffset()));
+            }
+        }
+        return found;
     }
 
     /** Returns the extents that have offsets in the range. */

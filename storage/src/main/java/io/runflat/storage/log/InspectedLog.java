@@ -80,7 +80,7 @@ public final class InspectedLog {
         }
     }
 
-    /** Returns the end of the lost or absent range at {@code offset}. */
+    /** Returns the end of the lost, remote or absent range at {@code offset}. */
     private long visitHole(long offset, long holeEndOffset, BatchVisitor visitor) {
         OffsetRange lost = log.integrity.lostRanges.findRange(offset);
         if (lost != null && lost.containsOffset(offset)) {
@@ -88,6 +88,12 @@ public final class InspectedLog {
             return Math.min(holeEndOffset, lost.endOffset());
         }
         long endOffset = lost == null ? holeEndOffset : Math.min(holeEndOffset, lost.startOffset());
+        OffsetRange remote = log.findRemoteRange(offset);
+        if (remote != null && remote.containsOffset(offset)) {
+            visitor.visitRemoteRange(offset, Math.min(endOffset, remote.endOffset()));
+            return Math.min(endOffset, remote.endOffset());
+        }
+        endOffset = remote == null ? endOffset : Math.min(endOffset, remote.startOffset());
         visitor.visitAbsentRange(offset, endOffset);
         return endOffset;
     }

@@ -11,6 +11,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
 import io.runflat.storage.LostRange;
+import io.runflat.storage.RemoteHead;
 import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.history.ProducerTable;
 
@@ -24,8 +25,12 @@ public final class LogCodec {
         output.writeLong(log.getStartOffset()).writeLong(log.getFirstBatchOffset());
         output.writeLong(log.tail.getFlushedOffset()).writeLong(log.tail.getCommittedOffset());
         log.extents.encodeExtents(output);
-        if (!log.integrity.isInitial()) {
+        RemoteHead remoteHead = log.getRemoteHead();
+        if (!log.integrity.isInitial() || remoteHead != null) {
             log.integrity.encodeIntegrity(output);
+        }
+        if (remoteHead != null) {
+            remoteHead.writeTo(output);
         }
         return new LogImage(
                 ByteBufUtil.getBytes(output),
@@ -65,6 +70,9 @@ public final class LogCodec {
             log.restoreIntegrity(input, formatVersion);
         }
         log.advanceCommittedOffset(committedOffset);
+        if (input.isReadable()) {
+            log.restoreRemoteHead(RemoteHead.readFrom(input));
+        }
         checkFormat(
                 0 <= firstBatchOffset
                         && firstBatchOffset <= startOffset

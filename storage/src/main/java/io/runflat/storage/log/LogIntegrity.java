@@ -19,6 +19,10 @@ final class LogIntegrity {
         return !corruptRanges.isEmpty() || !lostRanges.isEmpty();
     }
 
+    boolean hasDamage(long startOffset, long endOffset) {
+        return corruptRanges.overlapsRange(startOffset, endOffset) || lostRanges.overlapsRange(startOffset, endOffset);
+    }
+
     /** A checkpoint omits this state. */
     boolean isInitial() {
         return !isDamaged() && scrubOffset == 0 && scrubSequence == 0;

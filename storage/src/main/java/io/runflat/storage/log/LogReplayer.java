@@ -10,6 +10,7 @@ import io.runflat.common.file.DiskFullException;
 import io.runflat.storage.EpochMarker;
 import io.runflat.storage.LogOutline;
 import io.runflat.storage.LostRange;
+import io.runflat.storage.RemoteHead;
 import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.memory.BatchRun;
 import io.runflat.storage.memory.MemoryBudget;
@@ -132,6 +133,7 @@ public final class LogReplayer {
             case SKIP -> log.skipTo(LogCodec.decodePosition(payload), payload.readLong(), payload.readLong());
             case LOST_RANGE -> log.appendLostRange(LostRange.readFrom(payload), nowMs);
             case REPLACE -> log.replaceRange(Replacement.decodeReplacement(log.partitionId, payload, formatVersion));
+            case REMOTE_HEAD -> log.adoptRemoteHead(RemoteHead.readFrom(payload));
             case INTEGRITY -> log.restoreIntegrity(payload, formatVersion);
             case DELETE -> removeLog(log);
             case CREATE, BARRIER -> throw new IllegalStateException("Unexpected WAL entry " + header);

@@ -27,6 +27,7 @@ final class LogRetention {
         if (state.extents.isEmpty()) {
             return;
         }
+        ranges.evictSegments();
         sizes.removeOutdatedMeasurements();
         long endOffset = Math.max(findEndByTime(), findEndBySize());
         if (endOffset > state.getStartOffset()) {

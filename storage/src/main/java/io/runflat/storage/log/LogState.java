@@ -13,6 +13,7 @@ import io.runflat.storage.LogOutline;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.OffsetRange;
+import io.runflat.storage.RemoteHead;
 import io.runflat.storage.history.BatchSequence;
 import io.runflat.storage.history.EpochTable;
 import io.runflat.storage.history.HistoryBuilder;
@@ -68,6 +69,8 @@ public final class LogState {
     /** The highest known batch boundary at or below the start offset. */
     private long firstBatchOffset;
 
+    private @Nullable RemoteHead remoteHead;
+
     LogState(PartitionId partitionId, long logId, ShardMemory memory) {
         this.partitionId = partitionId;
         this.logId = logId;
@@ -93,6 +96,33 @@ public final class LogState {
 
     long getFirstBatchOffset() {
         return firstBatchOffset;
+    }
+
+    @Nullable
+    RemoteHead getRemoteHead() {
+        return remoteHead;
+    }
+
+    /** See {@link io.runflat.storage.LogRanges#findRemoteRange}. */
+    @Nullable
+    OffsetRange findRemoteRange(long offset) {
+        return remoteHead == null ? null : extents.findCoveredHoles(remoteHead, offset);
+    }
+
+    /** Returns the unused segments. */
+    List<Segment> adoptRemoteHead(RemoteHead head) {
+        restoreRemoteHead(head);
+        advanceStartOffset(head.logStartOffset(), head.firstBatchOffset());
+        return removeSegmentsBelowStart();
+    }
+
+    void restoreRemoteHead(RemoteHead head) {
+        checkFormat(
+                head.getEndOffset() <= tail.getCommittedOffset(),
+                "Remote head ends above the committed offset: head=%s, committedOffset=%s",
+                head,
+                tail.getCommittedOffset());
+        remoteHead = head;
     }
 
     /** Returns null if the tail lacks {@code offset}, or has records there that compaction has removed. */
@@ -266,6 +296,10 @@ public final class LogState {
             transactions.rollBackTo(offset);
         }
         tail.rollBackTo(offset);
+        if (remoteHead != null && remoteHead.getEndOffset() > offset) {
+            remoteHead = remoteHead.truncateTo(
+                    offset, epochs.listEpochMarkers(offset - 1).getLast());
+        }
         truncateTo(position);
         return extents.removeFrom(offset);
     }
@@ -371,6 +405,7 @@ public final class LogState {
     /** Frees the memory and returns all segments. */
     List<Segment> discardData(long newEndOffset) {
         generation++;
+        remoteHead = null;
         tail.resetTo(newEndOffset);
         integrity.removeDamage(0, Long.MAX_VALUE);
         return extents.removeAll();

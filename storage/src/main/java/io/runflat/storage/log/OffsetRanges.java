@@ -29,6 +29,11 @@ final class OffsetRanges {
         return entry == null ? null : entry.getValue();
     }
 
+    boolean overlapsRange(long startOffset, long endOffset) {
+        OffsetRange range = findRange(startOffset);
+        return range != null && range.startOffset() < endOffset;
+    }
+
     boolean containsOffset(long offset) {
         OffsetRange range = findRange(offset);
         return range != null && range.containsOffset(offset);

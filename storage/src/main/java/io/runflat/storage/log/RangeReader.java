@@ -7,6 +7,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.RangeData;
 import io.runflat.storage.RangeEncoding;
+import io.runflat.storage.RemoteHead;
 import io.runflat.storage.WorkClass;
 import io.runflat.storage.WriteTimes;
 import io.runflat.storage.memory.Chunk;
@@ -62,7 +63,7 @@ final class RangeReader {
         } else if (extent == null) {
             readTail(offset, endOffset, Long.MAX_VALUE, callback);
         } else if (!extent.isHeld()) {
-            callback.accept(new RangeData.Missing(extent.endOffset()));
+            callback.accept(describeUnheldRange(offset, extent.endOffset()));
         } else if (damageEndOffset > offset) {
             readTail(offset, endOffset, damageEndOffset, callback);
         } else {
@@ -119,7 +120,7 @@ final class RangeReader {
     private void readTail(long offset, long endOffset, long missingEndOffset, Consumer<RangeData> callback) {
         Chunk chunk = state.tail.findChunk(offset);
         if (chunk == null) {
-            callback.accept(new RangeData.Missing(missingEndOffset));
+            callback.accept(describeUnheldRange(offset, missingEndOffset));
             return;
         }
         ByteBuf data = Unpooled.buffer();
@@ -144,6 +145,16 @@ final class RangeReader {
                 new OffsetRange(RecordBatches.getBaseOffset(data, 0), Math.min(nextOffset, endOffset)),
                 state.tail.findContiguousEnd(offset),
                 WriteTimes.UNKNOWN));
+    }
+
+    /** A peer may declare missing offsets lost, so they end where the remote head covers the log. */
+    private RangeData describeUnheldRange(long offset, long endOffset) {
+        RemoteHead head = state.getRemoteHead();
+        OffsetRange covered = head == null ? null : head.findCoveredRange(offset);
+        if (covered != null && covered.containsOffset(offset)) {
+            return new RangeData.Remote(Math.min(endOffset, covered.endOffset()));
+        }
+        return new RangeData.Missing(covered == null ? endOffset : Math.min(endOffset, covered.startOffset()));
     }
 
     private int getMaxBytes() {

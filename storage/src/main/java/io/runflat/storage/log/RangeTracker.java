@@ -15,6 +15,7 @@ import io.runflat.storage.RangeAuditor;
 import io.runflat.storage.RangeData;
 import io.runflat.storage.RangeEncoding;
 import io.runflat.storage.RangeWriter;
+import io.runflat.storage.RemoteRanges;
 import io.runflat.storage.WorkClass;
 import io.runflat.storage.segment.Extent;
 import io.runflat.storage.segment.Replacement;
@@ -44,6 +45,7 @@ final class RangeTracker implements LogRanges {
 
     private long requiredCleanOffset;
     private @Nullable RangeAuditor auditor;
+    private @Nullable RemoteRangeTracker remote;
 
     RangeTracker(JournaledLog log, DamageTracker damage, ColdLogReader coldReader) {
         this.log = log;
@@ -74,16 +76,43 @@ final class RangeTracker implements LogRanges {
         for (Extent hole : state.extents.getHoles()) {
             long offset = Math.max(hole.startOffset(), state.getFirstBatchOffset());
             while (offset < hole.endOffset()) {
-                OffsetRange lost = state.integrity.lostRanges.findRange(offset);
-                long endOffset = lost == null ? hole.endOffset() : Math.min(hole.endOffset(), lost.startOffset());
+                OffsetRange omitted = findLostOrRemoteRange(offset);
+                long endOffset = omitted == null ? hole.endOffset() : Math.min(hole.endOffset(), omitted.startOffset());
                 if (Math.max(offset, state.getStartOffset()) < endOffset) {
                     ranges.add(
                             new AbsentRange(new OffsetRange(offset, endOffset), hole.estimateBytes(offset, endOffset)));
                 }
-                offset = lost == null ? hole.endOffset() : lost.endOffset();
+                offset = omitted == null ? hole.endOffset() : omitted.endOffset();
             }
         }
         return ranges;
+    }
+
+    private @Nullable OffsetRange findLostOrRemoteRange(long offset) {
+        OffsetRange lost = state.integrity.lostRanges.findRange(offset);
+        OffsetRange remoteRange = state.findRemoteRange(offset);
+        return lost == null || (remoteRange != null && remoteRange.startOffset() < lost.startOffset())
+                ? remoteRange
+                : lost;
+    }
+
+    @Override
+    public @Nullable OffsetRange findRemoteRange(long offset) {
+        return state.findRemoteRange(offset);
+    }
+
+    @Override
+    public RemoteRanges getRemote() {
+        if (remote == null) {
+            remote = new RemoteRangeTracker(log, this::removeAbsentRange, coldReader);
+        }
+        return remote;
+    }
+
+    void evictSegments() {
+        if (remote != null) {
+            remote.evictSegments();
+        }
     }
 
     @Override
@@ -244,14 +273,17 @@ final class RangeTracker implements LogRanges {
 
     /** The deletion of an absent range raises the contiguous durable offset only once a crash cannot undo it. */
     void raiseStartOffset(long offset) {
-        boolean mayDeleteAbsentRange = !log.isClosed() && offset > state.getStartOffset() && state.extents.hasHoles();
-        if (mayDeleteAbsentRange) {
-            retainAbsentOffset();
+        if (!log.isClosed() && offset > state.getStartOffset() && state.extents.hasHoles()) {
+            removeAbsentRange(() -> log.raiseStartOffset(offset));
+        } else {
+            log.raiseStartOffset(offset);
         }
-        log.raiseStartOffset(offset);
-        if (mayDeleteAbsentRange) {
-            log.submitBarrier(this::releaseAbsentOffset);
-        }
+    }
+
+    private void removeAbsentRange(Runnable mutation) {
+        retainAbsentOffset();
+        mutation.run();
+        log.submitBarrier(this::releaseAbsentOffset);
     }
 
     private void retainAbsentOffset() {

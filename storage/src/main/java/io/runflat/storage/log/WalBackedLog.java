@@ -22,6 +22,7 @@ import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.ReadStatus;
+import io.runflat.storage.RemoteHead;
 import io.runflat.storage.SnapshotPiece;
 import io.runflat.storage.TransactionHistory;
 import io.runflat.storage.WalBypass;
@@ -378,6 +379,11 @@ final class WalBackedLog implements PartitionLog {
     @Override
     public void findBatchWithMaxTimestamp(long fromOffset, Consumer<BatchLookup> callback) {
         shard.loop.execute(() -> new TimestampSearch(core, coldReader, callback).findBatchWithMaxTimestamp(fromOffset));
+    }
+
+    @Override
+    public @Nullable RemoteHead getRemoteHead() {
+        return state.getRemoteHead();
     }
 
     @Override

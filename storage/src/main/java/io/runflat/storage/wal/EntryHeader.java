@@ -48,12 +48,15 @@ public record EntryHeader(Type type, long logId, long version, long committedOff
         SKIP,
         @WireTag(11)
         LOST_RANGE,
-        /** Names a synced segment that replaces its offsets. */
+        /** Names a synced segment that replaces its offsets, or the hole that an eviction leaves. */
         @WireTag(12)
         REPLACE,
         /** Only in format version 3. Lowers the start offset, and leaves the offsets up to the retained data absent. */
         @WireTag(13)
-        LOWER_START
+        LOWER_START,
+        /** Replaces the remote head, and raises the start offset to the head's. */
+        @WireTag(14)
+        REMOTE_HEAD
     }
 
     /** Leaves {@code input} at the payload length. */

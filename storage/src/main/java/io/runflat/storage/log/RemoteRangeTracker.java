@@ -1,0 +1,242 @@
+package io.runflat.storage.log;
+
+import io.netty.buffer.Unpooled;
+import io.runflat.common.ClusterTime;
+import io.runflat.common.CodeProbes;
+import io.runflat.storage.CompactionState;
+import io.runflat.storage.LogConfig;
+import io.runflat.storage.OffsetRange;
+import io.runflat.storage.PartitionLog;
+import io.runflat.storage.RemoteHead;
+import io.runflat.storage.RemoteRanges;
+import io.runflat.storage.WriteTimes;
+import io.runflat.storage.io.DirectoryIoStatus;
+import io.runflat.storage.segment.Extent;
+import io.runflat.storage.segment.Replacement;
+import io.runflat.storage.segment.Segment;
+import io.runflat.storage.wal.EntryHeader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adopts the heads of one tiered log, and evicts the segments that they cover. Consecutive remote offsets become one
+ * hole, so the heap does not grow with the retention. Owned by the shard's event loop.
+ */
+final class RemoteRangeTracker implements RemoteRanges {
+    /** While space is low, each check evicts this fraction of the covered segments. */
+    private static final int LOW_SPACE_EVICTION_DIVISOR = 4;
+
+    private final JournaledLog log;
+    private final LogState state;
+    private final Consumer<Runnable> absentRangeRemover;
+    private final ColdLogReader coldReader;
+    private final DirectoryIoStatus status;
+
+    private boolean isEvictionEnabled;
+    private long localRetentionMs = LogConfig.UNLIMITED;
+    private long localRetentionBytes = LogConfig.UNLIMITED;
+    /** Survives a crash, and describes the log while it has {@link #durableGeneration}. */
+    private @Nullable RemoteHead durableHead;
+
+    private int durableGeneration;
+    private int pendingBarrierCount;
+    /** The highest batch boundary that has expired in {@link #expiryGeneration}. */
+    private long expiredOffset;
+
+    private int expiryGeneration;
+
+    /**
+     * {@code absentRangeRemover} runs a mutation, and counts the offsets that it removes as absent until it is durable.
+     */
+    RemoteRangeTracker(JournaledLog log, Consumer<Runnable> absentRangeRemover, ColdLogReader coldReader) {
+        this.log = log;
+        this.state = log.state;
+        this.absentRangeRemover = absentRangeRemover;
+        this.coldReader = coldReader;
+        this.status = log.shard.services.context().status();
+    }
+
+    @Override
+    public boolean adoptHead(RemoteHead head) {
+        // In a bypass, the entry would precede batches that the head covers.
+        if (log.isClosed() || log.bypass.isActive() || !isInLog(head) || !extendsCurrentHead(head)) {
+            return false;
+        }
+        CodeProbes.recordHit("storage.remote_head_adopted");
+        absentRangeRemover.accept(() -> {
+            log.recordRemovalOfDamage();
+            List<Segment> removed = state.adoptRemoteHead(head);
+            log.journal.logMutation(EntryHeader.Type.REMOTE_HEAD, head.writeTo(Unpooled.buffer()));
+            log.deleteSegmentsWhenDurable(removed);
+        });
+        awaitDurability(head);
+        mergeRemoteHoles(head);
+        log.shard.loop.execute(() -> log.notifyListener(PartitionLog.Listener::onReadReady));
+        return true;
+    }
+
+    private boolean isInLog(RemoteHead head) {
+        int epoch = state.epochs.findEpochOfOffset(head.getEndOffset() - 1);
+        return head.getEndOffset() > state.getStartOffset()
+                && head.getEndOffset() <= state.tail.getCommittedOffset()
+                && epoch == head.lastMarker().epoch()
+                && head.lastMarker().matchesId(state.epochs.findEpochMarkerId(epoch));
+    }
+
+    /** No offset that is remote now may be left uncovered. */
+    private boolean extendsCurrentHead(RemoteHead head) {
+        RemoteHead current = state.getRemoteHead();
+        if (current == null) {
+            return true;
+        }
+        return head.getEndOffset() > current.getEndOffset()
+                && head.lostRanges().stream().noneMatch(lost -> {
+                    OffsetRange remote = state.findRemoteRange(Math.max(lost.startOffset(), state.getStartOffset()));
+                    return remote != null && remote.startOffset() < lost.endOffset();
+                });
+    }
+
+    private void awaitDurability(RemoteHead head) {
+        int generation = state.getGeneration();
+        pendingBarrierCount++;
+        log.submitBarrier(() -> {
+            pendingBarrierCount--;
+            durableHead = head;
+            durableGeneration = generation;
+        });
+    }
+
+    @Override
+    public void setLocalRetention(long retentionMs, long retentionBytes) {
+        isEvictionEnabled = true;
+        status.requestUsageChecks();
+        localRetentionMs = retentionMs;
+        localRetentionBytes = retentionBytes;
+    }
+
+    @Override
+    public void reportExpiry(long endOffset) {
+        expiredOffset = endOffset;
+        expiryGeneration = state.getGeneration();
+        if (endOffset > state.getStartOffset()) {
+            log.reportExpiry(endOffset);
+        }
+    }
+
+    @Override
+    public long measureLocalBytes(long offset) {
+        long committedOffset = state.tail.getCommittedOffset();
+        long sizeBytes = state.measureUnflushedBytes(offset, committedOffset);
+        for (Extent extent : state.extents.listExtents(offset, committedOffset)) {
+            if (extent.isHeld() && extent.coversSegment() && extent.startOffset() >= offset) {
+                sizeBytes += extent.getSizeBytes();
+            }
+        }
+        return sizeBytes;
+    }
+
+    @Override
+    public @Nullable ClusterTime getClusterTime() {
+        return log.shard.getClusterTime();
+    }
+
+    @Override
+    public boolean isSpaceLow() {
+        return status.isMostlyUsed() || !status.hasSpareSpace();
+    }
+
+    /** Runs with each retention check. */
+    void evictSegments() {
+        RemoteHead head = state.getRemoteHead();
+        if (head == null || log.bypass.isActive()) {
+            return;
+        }
+        if (expiryGeneration == state.getGeneration()) {
+            // A hole has no other known boundary, so the epoch history would keep every marker above its start.
+            log.raiseFirstBatchOffset(expiredOffset);
+        }
+        if (durableHead == null || durableGeneration != state.getGeneration()) {
+            if (pendingBarrierCount == 0) {
+                awaitDurability(head);
+            }
+        } else if (isEvictionEnabled) {
+            for (Extent extent : selectEvictedExtents(durableHead, head)) {
+                CodeProbes.recordHit("storage.segment_evicted");
+                replaceWithHole(extent.startOffset(), extent.endOffset());
+            }
+        }
+        mergeRemoteHoles(head);
+    }
+
+    /** Both heads must cover an extent: a crash may restore the older one, and the newer may have a lost range. */
+    private List<Extent> selectEvictedExtents(RemoteHead durable, RemoteHead current) {
+        List<Extent> covered = state.extents.listExtents(0, durable.getEndOffset()).stream()
+                .filter(extent -> extent.isHeld() && coversExtent(durable, extent) && coversExtent(current, extent))
+                .toList();
+        int countForSpace = !status.hasSpareSpace()
+                ? covered.size()
+                : status.isMostlyUsed() ? Math.ceilDiv(covered.size(), LOW_SPACE_EVICTION_DIVISOR) : 0;
+        long followingBytes = state.getSizeBytes();
+        List<Extent> evicted = new ArrayList<>();
+        for (Extent extent : covered) {
+            followingBytes -= extent.getSizeBytes();
+            if (evicted.size() < countForSpace || exceedsLocalRetention(extent, followingBytes) || isDamaged(extent)) {
+                evicted.add(extent);
+            }
+        }
+        return evicted;
+    }
+
+    private boolean coversExtent(RemoteHead head, Extent extent) {
+        return head.coversRange(Math.max(extent.startOffset(), state.getStartOffset()), extent.endOffset());
+    }
+
+    private boolean exceedsLocalRetention(Extent extent, long followingBytes) {
+        return (localRetentionBytes != LogConfig.UNLIMITED && followingBytes >= localRetentionBytes)
+                || (localRetentionMs != LogConfig.UNLIMITED
+                        && log.commitTimes.getMinAgeMs(extent.endOffset()) > localRetentionMs);
+    }
+
+    private boolean isDamaged(Extent extent) {
+        return state.integrity.hasDamage(extent.startOffset(), extent.endOffset());
+    }
+
+    /** Also removes the losses that were declared before a head covered them. */
+    private void mergeRemoteHoles(RemoteHead head) {
+        for (OffsetRange range = state.findRemoteRange(state.getFirstBatchOffset());
+                range != null && range.startOffset() < head.getEndOffset();
+                range = state.findRemoteRange(range.endOffset())) {
+            if (state.extents
+                                    .listExtents(range.startOffset(), range.endOffset())
+                                    .size()
+                            > 1
+                    || state.integrity.hasDamage(range.startOffset(), range.endOffset())) {
+                replaceWithHole(range.startOffset(), range.endOffset());
+            }
+        }
+    }
+
+    /** Extents provide all of the offsets. The write time of the last one also bounds those of the others. */
+    private void replaceWithHole(long startOffset, long endOffset) {
+        List<Extent> replaced = state.extents.listExtents(startOffset, endOffset);
+        Segment hole = Segment.createHole(
+                        state.partitionId,
+                        new OffsetRange(startOffset, endOffset),
+                        replaced.stream()
+                                .mapToLong(extent -> extent.estimateBytes(startOffset, endOffset))
+                                .sum(),
+                        replaced.stream()
+                                .mapToLong(extent -> extent.segment().maxTimestampMs())
+                                .max()
+                                .orElseThrow())
+                .withTimes(new WriteTimes(replaced.getLast().segment().writeTimeMs(), CompactionState.NOT_COMPACTED));
+        Replacement replacement = new Replacement(hole, 0, null);
+        log.recordRemovalOfDamage();
+        List<Segment> unused = state.replaceRange(replacement);
+        log.journal.logMutation(EntryHeader.Type.REPLACE, replacement.encodeReplacement(Unpooled.buffer()));
+        log.deleteSegmentsWhenDurable(unused);
+        coldReader.removeWindows(startOffset, endOffset);
+    }
+}
