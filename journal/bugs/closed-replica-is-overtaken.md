@@ -11,10 +11,8 @@ connection found no replica and was forwarded at once. A flush from the next lea
 leader has not completed, which is what the barrier waits for. So a closed replica's admission stays registered with
 the forwarder while it holds batches. Later batches of those connections queue behind them, and a flush awaits them.
 
-**Not covered.** The regression test replays the two seeds, so a change of the simulator's schedule can make it miss
-this history. The bug was not shown on real processes. If a replica is opened again while the closed one still holds
-batches, a flush sees only the closed one's.
+**Tests.** `HandoverBarrierTest` has both histories. They replace a replay of the two seeds, which any change of the
+simulator's schedule would have made vacuous.
 
-**Seed 10028, open.** The stall outlasted `substitute.grace.period.ms` (7 s there), so the substitute became permanent.
-When the leader had recovered and backfilled, its handover was still set, also after the substitute's removal. It timed
-out and moved the leader. Whether the withdrawal was skipped or the policy set the target again is not traced.
+**Not covered.** The bug was not shown on real processes. If a replica is opened again while the closed one still holds
+batches, a flush sees only the closed one's.

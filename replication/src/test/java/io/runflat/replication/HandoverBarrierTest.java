@@ -1,5 +1,6 @@
 package io.runflat.replication;
 
+import static io.runflat.common.RecordBatches.NO_PRODUCER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.replication.TestBroker.AppendResult;
@@ -66,6 +67,23 @@ class HandoverBarrierTest {
         assertThat(List.of(second, third))
                 .allMatch(result -> cluster.waitForResult(result).error == PartitionError.NONE);
         assertThat(cluster.getBroker(3).readCommitted()).containsExactly(0L, 1L, 2L, 3L);
+    }
+
+    @Test
+    void batchDoesNotOvertakeOneThatAClosedReplicaHolds() {
+        AppendResult first = holdBatchInClosedReplica();
+        AppendResult second = leader.redirectBatch(leader.createBatch(2, NO_PRODUCER_ID, -1, -1), CONNECTION_ID);
+
+        assertStoredInOrder(first, second);
+    }
+
+    @Test
+    void nextLeaderWaitsForABatchThatAClosedReplicaHolds() {
+        AppendResult first = holdBatchInClosedReplica();
+        AppendResult second = cluster.getBroker(3).appendFromClient(2, CONNECTION_ID);
+        cluster.scheduler.runForMs(500);
+
+        assertStoredInOrder(first, second);
     }
 
     @Test
@@ -146,6 +164,26 @@ class HandoverBarrierTest {
         }
 
         assertThat(leader.readCommitted()).containsExactly(0L, 1L);
+    }
+
+    /** Broker 2 loses its replica while its barrier holds batch 1 for a flush of broker 1. */
+    private AppendResult holdBatchInClosedReplica() {
+        electLeader(2);
+        delayInput();
+        AppendResult held = leader.appendFromClient(1, CONNECTION_ID);
+        cluster.waitUntil(() -> !inputActions.isEmpty());
+        formerLeader.setClientInput((_, action) -> action.run());
+        cluster.replicas = List.of(1, 3);
+        cluster.electLeader(3, List.of(1, 3));
+        assertThat(held.isDone()).isFalse();
+        return held;
+    }
+
+    private void assertStoredInOrder(AppendResult first, AppendResult second) {
+        inputActions.forEach(Runnable::run);
+        assertThat(List.of(first, second))
+                .allMatch(result -> cluster.waitForResult(result).error == PartitionError.NONE);
+        assertThat(cluster.getBroker(3).readCommitted()).containsExactly(0L, 1L, 2L);
     }
 
     private void electLeader(int brokerId) {

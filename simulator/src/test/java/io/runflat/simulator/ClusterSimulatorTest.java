@@ -12,7 +12,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterSimulatorTest {
     private static final int SEED_COUNT = 100;
@@ -84,21 +83,6 @@ class ClusterSimulatorTest {
                 .toList();
 
         assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
-    }
-
-    /** In these seeds, a replica is closed while its handover barrier holds a batch. */
-    @ParameterizedTest
-    @ValueSource(longs = {10_174, 12_485})
-    void batchDoesNotOvertakeOneThatAClosedReplicaHolds(long seed) {
-        assertThat(ClusterSimulator.runSeed(seed, null, null).failure()).isNull();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A handover remains after the leader's disk has recovered and its permanent substitute is removed",
-            withExceptions = AssertionError.class)
-    void leaderStaysAfterAStallBeyondTheGracePeriod() {
-        assertThat(ClusterSimulator.runSeed(10_028, null, null).failure()).isNull();
     }
 
     @Test

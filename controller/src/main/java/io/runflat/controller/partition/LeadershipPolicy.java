@@ -123,7 +123,19 @@ final class LeadershipPolicy {
             return false;
         }
         PartitionInfo partition = change.getCurrent();
-        return partition.isPreferredMember(brokerId) && !partition.isPreferredMember(otherId);
+        return retainsSlot(partition, brokerId, condition) && !retainsSlot(partition, otherId, condition);
+    }
+
+    /**
+     * Returns whether the ISR member is preferred in its slot, or will be after the next pass of the
+     * {@link SubstitutePolicy}, which retires the substitutes of a recovered replica.
+     */
+    private boolean retainsSlot(PartitionInfo partition, int brokerId, ReplicaCondition condition) {
+        return partition.isPreferredMember(brokerId)
+                || (condition == ReplicaCondition.HEALTHY
+                        && partition.getSlot(brokerId) == brokerId
+                        && partition.isComplete(brokerId)
+                        && !state.getBrokerOverrides().isCordoned(brokerId));
     }
 
     /**

@@ -195,7 +195,9 @@ final class SubstitutePolicy {
         } else if (permanent != null) {
             return;
         }
+        // A leader cannot be swapped out, and with a successor it would hand over instead of backfilling.
         if ((isLagging || isPastGracePeriod(partition, slot))
+                && partition.leader() != slot
                 && canAddSubstitute(change, slot)
                 && isWithinReplacementLimit(slot)
                 && addSubstitute(change, slot, Role.PERMANENT)) {
