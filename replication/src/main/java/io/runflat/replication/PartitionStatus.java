@@ -41,6 +41,16 @@ public interface PartitionStatus {
     /** The first offset that this replica can read. */
     long getLogStartOffset();
 
+    /** The offset from which this replica needs no object store. */
+    default long getLocalStartOffset() {
+        return getLogStartOffset();
+    }
+
+    /** The end of the uploaded offsets, or 0. */
+    default long getRemoteEndOffset() {
+        return 0;
+    }
+
     /** On a follower, the part of the leader's high watermark that it has learned and received. */
     long getHighWatermark();
 

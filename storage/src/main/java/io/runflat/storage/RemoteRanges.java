@@ -32,6 +32,9 @@ public interface RemoteRanges {
     @Nullable
     ClusterTime getClusterTime();
 
-    /** Returns whether more than 80% of the volume is in use, or the directory has no spare space. */
-    boolean isSpaceLow();
+    /** {@code listener} runs with each retention check. */
+    void setCheckListener(Runnable listener);
+
+    /** Tells the log's listener that a read of a remote offset may now have another result. */
+    void notifyReadReady();
 }

@@ -6,6 +6,10 @@ import java.util.function.Consumer;
 public sealed interface TimestampQuery {
     long fromOffset();
 
+    default TimestampQuery withFromOffset(long offset) {
+        return this instanceof AtLeast atLeast ? new AtLeast(atLeast.timestampMs(), offset) : new Maximum(offset);
+    }
+
     void submitTo(BatchReader reader, Consumer<BatchLookup> callback);
 
     /** See {@link BatchReader#findBatchByTimestamp}. */

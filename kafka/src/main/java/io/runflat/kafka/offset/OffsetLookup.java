@@ -39,10 +39,16 @@ record OffsetLookup(
     void startLookup() {
         if (timestamp >= 0) {
             findBatch(leader.getLogStartOffset(), confirmLogEnd());
-        } else if (timestamp == EARLIEST_TIMESTAMP || timestamp == EARLIEST_LOCAL_TIMESTAMP) {
+        } else if (timestamp == EARLIEST_TIMESTAMP) {
             findEarliestOffset();
+        } else if (timestamp == EARLIEST_LOCAL_TIMESTAMP) {
+            findEarliestOffsetFrom(leader.getLocalStartOffset());
+        } else if (timestamp == EARLIEST_PENDING_UPLOAD_TIMESTAMP
+                && leader.getTopic().config().isTiered()) {
+            findEarliestOffsetFrom(leader.getRemoteEndOffset());
         } else if (timestamp == LATEST_TIERED_TIMESTAMP || timestamp == EARLIEST_PENDING_UPLOAD_TIMESTAMP) {
-            completeLookup(NO_RECORD);
+            long endOffset = leader.getRemoteEndOffset();
+            completeLookup(endOffset > leader.getLogStartOffset() ? describeOffset(endOffset - 1) : NO_RECORD);
         } else if (timestamp != LATEST_TIMESTAMP && timestamp != MAX_TIMESTAMP) {
             call.completeWithError(Errors.UNSUPPORTED_VERSION);
         } else if (!confirmLogEnd()) {
@@ -85,6 +91,18 @@ record OffsetLookup(
             int epoch = hasUncommittedDeletion() ? -1 : leader.getEpochHistory().findEpochOfOffset(offset);
             completeLookup(new RecordPosition(offset, -1, epoch));
         }
+    }
+
+    private void findEarliestOffsetFrom(long offset) {
+        if (offset > leader.getLogStartOffset()) {
+            completeLookup(describeOffset(offset));
+        } else {
+            findEarliestOffset();
+        }
+    }
+
+    private RecordPosition describeOffset(long offset) {
+        return new RecordPosition(offset, -1, leader.getEpochHistory().findEpochOfOffset(offset));
     }
 
     private boolean hasUncommittedDeletion() {

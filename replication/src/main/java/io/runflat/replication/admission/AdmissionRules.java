@@ -128,6 +128,6 @@ final class AdmissionRules {
         boolean hasCapacity = bypass.isActive()
                 ? bypass.hasCapacity(sizeBytes)
                 : replica.getStore().hasCapacity(sizeBytes);
-        return hasCapacity && !log.exceedsUncommittedLimit(sizeBytes);
+        return hasCapacity && !log.exceedsUncommittedLimit(sizeBytes) && !replica.isOutOfTieredSpace();
     }
 }

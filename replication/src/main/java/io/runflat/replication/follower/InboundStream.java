@@ -11,6 +11,7 @@ import io.runflat.storage.EpochMarker;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.PartitionLog;
+import io.runflat.storage.RemoteHead;
 
 /** One subscription of a follower, and what it has yet to tell the leader. */
 final class InboundStream {
@@ -173,6 +174,10 @@ final class InboundStream {
     void onLogStart(long leaderStartOffset) {
         replica.getStaleReaders().recordLeaderStartOffset(replica.getInfo().leader(), leaderStartOffset);
         storeLogStart(Math.clamp(leaderStartOffset, 0, replica.getLog().getCommittedOffset()));
+    }
+
+    void onRemoteHead(RemoteHead head) {
+        replica.adoptRemoteHead(head);
     }
 
     private void storeLogStart(long startOffset) {

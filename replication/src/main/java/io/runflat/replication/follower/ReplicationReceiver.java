@@ -14,6 +14,7 @@ import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.LogOutline;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LostRange;
+import io.runflat.storage.RemoteHead;
 import io.runflat.storage.SnapshotPiece;
 import io.runflat.storage.WorkClass;
 import io.runflat.transport.Connection;
@@ -269,6 +270,14 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
         InboundStream stream = findReceivingStream(streamId);
         if (stream != null) {
             stream.onLogStart(startOffset);
+        }
+    }
+
+    @Override
+    public void onRemoteHead(long streamId, RemoteHead head) {
+        InboundStream stream = findReceivingStream(streamId);
+        if (stream != null) {
+            stream.onRemoteHead(head);
         }
     }
 

@@ -237,8 +237,19 @@ public final class Leader implements OutboundStream.Listener {
 
     /** See {@link io.runflat.replication.Partition#recordLogStartWait}. */
     public void onLogStartWait() {
-        if (logStart.isWaitingForReplicas()
-                && shard.getImage().clusterVersion() >= ClusterVersion.DELETED_PREFIXES
+        if (logStart.isWaitingForReplicas()) {
+            storeLogStart();
+        }
+    }
+
+    /** Returns whether each replica has durably stored this epoch's marker, and so has no other history. */
+    public boolean haveAllReplicasJoined() {
+        return replicaSet.getReplicas().stream().allMatch(member -> member.durableOffset != BEFORE_MARKER);
+    }
+
+    /** Asks the controller once to add the log start to {@link PartitionInfo#deletedPrefixes}. */
+    public void storeLogStart() {
+        if (shard.getImage().clusterVersion() >= ClusterVersion.DELETED_PREFIXES
                 && !replica.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
             batcher.submitDeletion(replica.getId(), new LogPosition(epoch, log.getStartOffset()));
         }

@@ -15,6 +15,7 @@ import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
+import io.runflat.storage.RemoteHead;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,7 @@ final class OutboundStream implements ReplicationSender.Stream {
     private long sentOffset;
     private long sentHighWatermark = -1;
     private long sentStartOffset;
+    private long sentHeadOffset;
     private int backlogChunkCount;
     private boolean positionChecked;
     /** Whether {@link #snapshotSender} has the snapshot of a skip. */
@@ -227,7 +229,20 @@ final class OutboundStream implements ReplicationSender.Stream {
             sentOffset = sender.getFragments().writeNextFragment(message);
             scheduleNextTurn();
         } else if (writeSnapshotIfNeeded(message)) {
-            continueStream(writeLog(message));
+            ReadStatus status = writeLog(message);
+            writeRemoteHead(message);
+            continueStream(status);
+        }
+    }
+
+    /** The follower adopts only a head within its committed offsets. */
+    private void writeRemoteHead(ByteBuf message) {
+        RemoteHead head = log.getRemoteHead();
+        if (head != null
+                && head.getEndOffset() > sentHeadOffset
+                && head.getEndOffset() <= Math.min(sentOffset, sentHighWatermark)) {
+            sentHeadOffset = head.getEndOffset();
+            LeaderMessages.writeRemoteHead(message, id, head);
         }
     }
 

@@ -37,6 +37,7 @@ final class TailJoinPolicy {
         return hasSkippableRange(replica, nextOffset)
                 && (hasFullDirectory(replica.getShard(), follower)
                         || hasAbsentRangeAbove(log, nextOffset)
+                        || log.getRanges().findRemoteRange(Math.max(nextOffset, log.getStartOffset())) != null
                         || nextOffset < log.getRanges().getCompactedEndOffset());
     }
 

@@ -6,6 +6,7 @@ import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
 import io.runflat.storage.LogOutline;
 import io.runflat.storage.LostRange;
+import io.runflat.storage.RemoteHead;
 import io.runflat.storage.SnapshotPiece;
 import io.runflat.storage.file.FormatVersion;
 import io.runflat.transport.ProtocolVersions;
@@ -36,6 +37,8 @@ public final class LeaderMessages {
     private static final byte LOG_OUTLINE = 24;
     private static final byte EPOCH_MARKER_ID = 25;
     private static final byte FRAGMENT = 31;
+    /** Tiering needs cluster version 4, so no earlier follower gets one. */
+    private static final byte REMOTE_HEAD = 40;
 
     public interface Handler {
         void onHeader(long sendTimeNanos);
@@ -62,6 +65,9 @@ public final class LeaderMessages {
         void onSkip(long streamId, long absentBytes, long startOffset);
 
         void onLogStart(long streamId, long startOffset);
+
+        /** Follows the data entry that has committed the head's last offset. */
+        void onRemoteHead(long streamId, RemoteHead head);
 
         /** Is the first entry if the subscription's position is from before a forced election. */
         void onLogOutline(long streamId, LogOutline outline);
@@ -142,6 +148,10 @@ public final class LeaderMessages {
         Fields.writeEntryHeader(message, LOG_START, streamId).writeLong(startOffset);
     }
 
+    public static void writeRemoteHead(ByteBuf message, long streamId, RemoteHead head) {
+        head.writeTo(Fields.writeEntryHeader(message, REMOTE_HEAD, streamId));
+    }
+
     public static void writeEpochMarkerId(ByteBuf message, long streamId, long markerId) {
         Fields.writeEntryHeader(message, EPOCH_MARKER_ID, streamId).writeLong(markerId);
     }
@@ -191,6 +201,7 @@ public final class LeaderMessages {
                 case SKIP -> handler.onSkip(streamId, Fields.readLong(message), Fields.readLong(message));
                 case LOST_RANGE -> handler.onLostRange(streamId, LostRange.readFrom(message));
                 case LOG_START -> handler.onLogStart(streamId, Fields.readLong(message));
+                case REMOTE_HEAD -> handler.onRemoteHead(streamId, RemoteHead.readFrom(message));
                 case EPOCH_MARKER_ID -> handler.onEpochMarkerId(streamId, Fields.readLong(message));
                 case LOG_OUTLINE ->
                     handler.onLogOutline(streamId, LogOutline.readFrom(message.readSlice(Fields.readLength(message))));

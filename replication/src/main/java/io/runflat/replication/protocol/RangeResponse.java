@@ -9,8 +9,10 @@ import io.runflat.storage.EpochMarker;
 import io.runflat.storage.EpochMarkerCodec;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.RangeData;
+import io.runflat.storage.RemoteHead;
 import io.runflat.storage.WriteTimes;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The response to a {@link RangeRequest}.
@@ -19,12 +21,22 @@ import java.util.List;
  * @param offset the offset that {@code data} answers for: the requested one, or a higher one for an anchor
  * @param leaderEpoch the epoch of the first batch, if there is one
  * @param markers the replica's markers from the first batch to the end of the request
+ * @param head the replica's remote head, from which the requester may learn that it needs no copy
  */
-public record RangeResponse(long startOffset, long offset, int leaderEpoch, RangeData data, List<EpochMarker> markers) {
+public record RangeResponse(
+        long startOffset,
+        long offset,
+        int leaderEpoch,
+        RangeData data,
+        List<EpochMarker> markers,
+        @Nullable RemoteHead head) {
+    /** Precedes a head. Any other response starts with a log start. */
+    private static final long HEAD_PREFIX = -1;
+
     private static final int MAX_HEADER_SIZE = 7 * Long.BYTES + 2 * Integer.BYTES + CompactionState.SIZE;
 
     public RangeResponse(long startOffset, long offset, int leaderEpoch, RangeData data) {
-        this(startOffset, offset, leaderEpoch, data, List.of());
+        this(startOffset, offset, leaderEpoch, data, List.of(), null);
     }
 
     public static RangeResponse createUnavailable(long offset) {
@@ -33,7 +45,9 @@ public record RangeResponse(long startOffset, long offset, int leaderEpoch, Rang
 
     /** The result refers to {@code message}. */
     public static RangeResponse readFrom(ByteBuf message, RangeRequest request) {
-        long startOffset = Fields.readLong(message);
+        long firstField = Fields.readLong(message);
+        RemoteHead head = firstField == HEAD_PREFIX ? RemoteHead.readFrom(message) : null;
+        long startOffset = head == null ? firstField : Fields.readLong(message);
         long missingEndOffset = Fields.readLong(message);
         long offset = Fields.readLong(message);
         checkFormat(
@@ -42,9 +56,13 @@ public record RangeResponse(long startOffset, long offset, int leaderEpoch, Rang
                 offset,
                 request);
         if (!message.isReadable()) {
-            RangeData data =
-                    missingEndOffset > offset ? new RangeData.Missing(missingEndOffset) : new RangeData.Unavailable();
-            return new RangeResponse(startOffset, offset, LogPosition.NO_EPOCH, data);
+            return new RangeResponse(
+                    startOffset,
+                    offset,
+                    LogPosition.NO_EPOCH,
+                    decodeUnheldRange(offset, missingEndOffset),
+                    List.of(),
+                    head);
         }
 
         Fields.requireBytes(message, Integer.BYTES);
@@ -62,11 +80,34 @@ public record RangeResponse(long startOffset, long offset, int leaderEpoch, Rang
                 heldEndOffset);
         List<EpochMarker> markers = EpochMarkerCodec.readEpochMarkersWithIds(message);
         return new RangeResponse(
-                startOffset, offset, leaderEpoch, new RangeData.Records(message, range, heldEndOffset, times), markers);
+                startOffset,
+                offset,
+                leaderEpoch,
+                new RangeData.Records(message, range, heldEndOffset, times),
+                markers,
+                head);
+    }
+
+    private static RangeData decodeUnheldRange(long offset, long signedEndOffset) {
+        if (signedEndOffset > offset) {
+            return new RangeData.Missing(signedEndOffset);
+        }
+        return -signedEndOffset > offset ? new RangeData.Remote(-signedEndOffset) : new RangeData.Unavailable();
+    }
+
+    private long encodeUnheldRange() {
+        return switch (data) {
+            case RangeData.Missing(long endOffset) -> endOffset;
+            case RangeData.Remote(long endOffset) -> -endOffset;
+            case RangeData.Records _, RangeData.Unavailable _ -> 0;
+        };
     }
 
     public int getMaxSizeBytes() {
-        return MAX_HEADER_SIZE + markers.size() * (EpochMarkerCodec.MARKER_BYTES + Long.BYTES) + getDataBytes();
+        return MAX_HEADER_SIZE
+                + (head == null ? 0 : Long.BYTES + head.getSizeBytes())
+                + markers.size() * (EpochMarkerCodec.MARKER_BYTES + Long.BYTES)
+                + getDataBytes();
     }
 
     public int getDataBytes() {
@@ -74,7 +115,10 @@ public record RangeResponse(long startOffset, long offset, int leaderEpoch, Rang
     }
 
     public void writeTo(ByteBuf message) {
-        message.writeLong(startOffset).writeLong(data instanceof RangeData.Missing(long endOffset) ? endOffset : 0);
+        if (head != null) {
+            head.writeTo(message.writeLong(HEAD_PREFIX));
+        }
+        message.writeLong(startOffset).writeLong(encodeUnheldRange());
         message.writeLong(offset);
         if (data instanceof RangeData.Records(ByteBuf bytes, OffsetRange range, long heldEndOffset, WriteTimes times)) {
             message.writeInt(leaderEpoch).writeLong(range.startOffset()).writeLong(range.endOffset());

@@ -2,9 +2,11 @@ package io.runflat.replication.repair;
 
 import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.AbsentRange;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
+import io.runflat.storage.RemoteLogStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * each window, which is one of its segments. Within a window, fetches ascend.
  */
 final class BackfillPlan implements FetchPlan {
+    /** How long a follower of a tiered partition leaves a new absent range to its leader's next upload. */
+    private static final long UPLOAD_TIMEOUT_MS = 10_000;
+
     private final ReplicaState replica;
     private final PartitionLog log;
 
@@ -21,6 +26,11 @@ final class BackfillPlan implements FetchPlan {
 
     private long nextOffset = Long.MAX_VALUE;
     private RangeFetch.@Nullable Target target;
+
+    /** The end of the newest range that has waited for an upload. */
+    private long awaitedOffset;
+
+    private long uploadDeadlineMs;
 
     BackfillPlan(ReplicaState replica) {
         this.replica = replica;
@@ -53,8 +63,23 @@ final class BackfillPlan implements FetchPlan {
 
     @Override
     public RangeFetch.@Nullable Target chooseTarget() {
-        target = isPaused() ? null : chooseNextTarget();
+        target = isPaused() || isAwaitingUpload() ? null : chooseNextTarget();
         return target;
+    }
+
+    /** A leader does not wait, since it can upload only what it holds. */
+    private boolean isAwaitingUpload() {
+        RemoteLogStore store = replica.findRemoteStore();
+        ShardContext shard = replica.getShard();
+        if (store == null || !store.isAvailable() || replica.getInfo().leader() == shard.getBrokerId()) {
+            return false;
+        }
+        List<OffsetRange> ranges = listAbsentRanges(awaitedOffset, Long.MAX_VALUE);
+        if (!ranges.isEmpty()) {
+            awaitedOffset = ranges.getLast().endOffset();
+            uploadDeadlineMs = shard.getTimeMs() + UPLOAD_TIMEOUT_MS;
+        }
+        return shard.getTimeMs() < uploadDeadlineMs;
     }
 
     @Override

@@ -101,6 +101,11 @@ public final class PeerReadCache {
         return true;
     }
 
+    /** Returns whether a peer has just supplied the batch before {@code offset}, and so probably has the next too. */
+    boolean endsAt(ReplicaState replica, long offset) {
+        return findEntry(new Request(replica, offset - 1)) != null;
+    }
+
     private @Nullable Entry findEntry(Request request) {
         for (Entry entry : entries) {
             if (entry.request().replica().equals(request.replica())

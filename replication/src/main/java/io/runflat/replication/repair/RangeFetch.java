@@ -195,6 +195,12 @@ final class RangeFetch {
             CodeProbes.recordHit("replication.repair_below_peer_start");
             log.advanceStartOffset(Math.min(response.startOffset(), log.getCommittedOffset()), () -> {});
         }
+        if (response.head() != null && replica.adoptRemoteHead(response.head())) {
+            // The next fetch omits the offsets that are now remote.
+            CodeProbes.recordHit("replication.head_adopted_from_peer");
+            remainingPeers.clear();
+            return;
+        }
         if (anchorOffset != RangeRequest.NO_ANCHOR && !(response.data() instanceof RangeData.Unavailable)) {
             anchorOffset = RangeRequest.NO_ANCHOR;
             startOffset = response.offset();

@@ -113,12 +113,18 @@ public final class RangeService implements ConnectionListener {
 
     private static RangeResponse createResponse(PartitionLog log, long offset, long endOffset, RangeData data) {
         if (!(data instanceof RangeData.Records records)) {
-            return new RangeResponse(log.getStartOffset(), offset, LogPosition.NO_EPOCH, data);
+            return new RangeResponse(
+                    log.getStartOffset(), offset, LogPosition.NO_EPOCH, data, List.of(), log.getRemoteHead());
         }
         long firstOffset = records.range().startOffset();
         List<EpochMarker> markers = log.listEpochMarkers(new OffsetRange(firstOffset, endOffset));
         return new RangeResponse(
-                log.getStartOffset(), offset, log.getEpochHistory().findEpochOfOffset(firstOffset), data, markers);
+                log.getStartOffset(),
+                offset,
+                log.getEpochHistory().findEpochOfOffset(firstOffset),
+                data,
+                markers,
+                log.getRemoteHead());
     }
 
     @Override

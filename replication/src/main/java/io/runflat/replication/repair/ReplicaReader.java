@@ -6,23 +6,30 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.LookupRequest;
+import io.runflat.replication.remote.RemoteLookup;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.BatchReader;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
+import io.runflat.storage.RemoteLog;
+import io.runflat.storage.RemoteLogStore;
 import io.runflat.storage.TimestampQuery;
 import io.runflat.transport.RpcClient;
 import io.runflat.transport.Transport;
 import java.util.Iterator;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
- * Reads one replica's log for clients. A leader uses its peers for the offsets that it lacks, and instead of a degraded
- * disk. Owned by the shard's event loop.
+ * Reads one replica's log for clients. Remote offsets come from the object store. A leader uses its peers for the
+ * offsets that it lacks, and instead of a degraded disk or an unavailable store. Owned by the shard's event loop.
  */
 public final class ReplicaReader implements BatchReader {
+    /** A reader this close to the high watermark does not depend on the store, if a peer still holds its offset. */
+    private static final long TAIL_BYTES = 64 << 20;
+
     private final ReplicaState replica;
     private final PartitionLog log;
     private final RangeFetcher rangeFetcher;
@@ -50,6 +57,10 @@ public final class ReplicaReader implements BatchReader {
         if (status != ReadStatus.PENDING && status != ReadStatus.ABSENT) {
             return status;
         }
+        OffsetRange remote = status == ReadStatus.ABSENT ? log.getRanges().findRemoteRange(offset) : null;
+        if (remote != null && remote.containsOffset(offset)) {
+            return readRemote(offset, Math.min(endOffset, remote.endOffset()), maxBytes, allowOversizedBatch, sink);
+        }
         if (prefersPeers()) {
             peerReads.requestOffset(replica, offset);
         }
@@ -57,6 +68,34 @@ public final class ReplicaReader implements BatchReader {
             rangeFetcher.fetchForReader(offset);
         }
         return ReadStatus.PENDING;
+    }
+
+    /** An error of the store is retriable. It is never a lost range, which a producer's search would skip. */
+    private ReadStatus readRemote(
+            long offset, long endOffset, int maxBytes, boolean allowOversizedBatch, BatchSink sink) {
+        RemoteLogStore store = replica.getShard().findRemoteStore();
+        RemoteLog remoteLog = replica.findRemoteLog();
+        ReadStatus status = remoteLog == null
+                ? ReadStatus.FAILED
+                : remoteLog.read(
+                        Objects.requireNonNull(log.getRemoteHead()),
+                        offset,
+                        endOffset,
+                        maxBytes,
+                        allowOversizedBatch,
+                        sink);
+        if (status == ReadStatus.OK) {
+            CodeProbes.recordHit("replication.remote_read");
+            return status;
+        }
+        boolean hasFailed = status != ReadStatus.PENDING;
+        if (isLeader()
+                && (hasFailed
+                        || (store != null && !store.isAvailable())
+                        || log.getRanges().estimateBytes(offset, log.getCommittedOffset()) <= TAIL_BYTES)) {
+            peerReads.requestOffset(replica, offset);
+        }
+        return hasFailed && !peerReads.endsAt(replica, offset) ? ReadStatus.FAILED : ReadStatus.PENDING;
     }
 
     @Override
@@ -72,13 +111,13 @@ public final class ReplicaReader implements BatchReader {
     /** The two sources are not asked at once, because the lookups would accumulate on a stalled disk. */
     private void findBatch(TimestampQuery query, Consumer<BatchLookup> callback) {
         if (prefersPeers()) {
-            queryPeers(query, callback, () -> query.submitTo(log, callback));
+            queryPeers(query, callback, () -> RemoteLookup.findBatch(replica, query, callback));
             return;
         }
-        query.submitTo(log, result -> {
+        RemoteLookup.findBatch(replica, query, result -> {
             if (result instanceof BatchLookup.Failed
                     && isLeader()
-                    && !log.getRanges().isComplete()) {
+                    && (!log.getRanges().isComplete() || log.getRemoteHead() != null)) {
                 queryPeers(query, callback, () -> callback.accept(result));
             } else {
                 callback.accept(result);

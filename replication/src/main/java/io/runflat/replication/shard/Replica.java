@@ -21,6 +21,8 @@ import io.runflat.replication.follower.ReplicationReceivers;
 import io.runflat.replication.leader.Leader;
 import io.runflat.replication.leader.ProposalBatcher;
 import io.runflat.replication.leader.ReplicationSenders;
+import io.runflat.replication.remote.TieredLeader;
+import io.runflat.replication.remote.TieredSegments;
 import io.runflat.replication.repair.PeerReadCache;
 import io.runflat.replication.repair.RangeFetchScheduler;
 import io.runflat.replication.repair.RangeFetcher;
@@ -32,6 +34,8 @@ import io.runflat.storage.LogConfig;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
+import io.runflat.storage.RemoteHead;
+import io.runflat.storage.RemoteLog;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +56,7 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     private @Nullable Leader leader;
     private @Nullable Follower follower;
+    private @Nullable TieredLeader tieredLeader;
     private final AppendTimes appendTimes = new AppendTimes();
     private boolean closed;
 
@@ -106,6 +111,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         state.updateInfo();
         if (hasConfigChanged) {
             applyConfig();
+            startTieredLeader();
         }
         PartitionInfo info = state.getInfo();
         if (leader != null && info.leaderEpoch() == previous.leaderEpoch()) {
@@ -149,6 +155,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         closed = true;
         stopRole();
         rangeFetcher.stop();
+        state.closeRemoteLog();
         if (admission != null) {
             admission.onReplicaClosed();
         }
@@ -164,11 +171,17 @@ final class Replica implements Partition, PartitionLog.Listener {
     private void applyConfig() {
         TopicConfig config = state.getTopic().config();
         CleanupPolicy policy = config.getCleanupPolicy();
+        boolean isTiered = state.findRemoteStore() != null;
+        if (isTiered) {
+            log.getRanges()
+                    .getRemote()
+                    .setLocalRetention(config.getLocalRetentionMs(), config.getLocalRetentionBytes());
+        }
         log.setConfig(new LogConfig(
                 policy.deletes() ? config.retentionMs() : LogConfig.UNLIMITED,
                 policy.deletes() ? config.retentionBytes() : LogConfig.UNLIMITED,
-                config.segmentBytes(),
-                Math.min(config.segmentMs(), policy.getMaxWaitMs()),
+                isTiered ? TieredSegments.getMaxSizeBytes(config) : config.segmentBytes(),
+                isTiered ? TieredSegments.getMaxAgeMs(config) : Math.min(config.segmentMs(), policy.getMaxWaitMs()),
                 policy.compacts() ? policy.minLagMs() : LogConfig.UNLIMITED));
     }
 
@@ -184,12 +197,24 @@ final class Replica implements Partition, PartitionLog.Listener {
         if (leaderId == state.getShard().getBrokerId()) {
             leader = new Leader(state, proposals, senders);
             getAdmission().onElected();
+            startTieredLeader();
         } else if (leaderId != PartitionInfo.NO_BROKER) {
             follower = new Follower(state, receivers, rangeFetcher::requestBackfill);
         }
     }
 
+    private void startTieredLeader() {
+        RemoteLog remoteLog = leader != null && state.findRemoteStore() != null ? state.findRemoteLog() : null;
+        if (remoteLog != null && tieredLeader == null) {
+            tieredLeader = new TieredLeader(state, remoteLog);
+        }
+    }
+
     private void stopRole() {
+        if (tieredLeader != null) {
+            tieredLeader.stop();
+            tieredLeader = null;
+        }
         state.failBarrierWaiters();
         Leader previousLeader = leader;
         leader = null;
@@ -356,6 +381,23 @@ final class Replica implements Partition, PartitionLog.Listener {
     @Override
     public long getLogStartOffset() {
         return log.getStartOffset();
+    }
+
+    @Override
+    public long getLocalStartOffset() {
+        long offset = log.getStartOffset();
+        for (OffsetRange remote = log.getRanges().findRemoteRange(offset);
+                remote != null;
+                remote = log.getRanges().findRemoteRange(offset)) {
+            offset = remote.endOffset();
+        }
+        return offset;
+    }
+
+    @Override
+    public long getRemoteEndOffset() {
+        RemoteHead head = log.getRemoteHead();
+        return head == null ? 0 : head.getEndOffset();
     }
 
     @Override

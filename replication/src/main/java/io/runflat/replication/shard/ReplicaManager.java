@@ -24,10 +24,12 @@ import io.runflat.replication.transaction.BrokerTransactionRouter;
 import io.runflat.replication.transaction.TransactionResponse;
 import io.runflat.replication.transaction.TransactionRouter;
 import io.runflat.storage.DataDirectory;
+import io.runflat.storage.RemoteLogStore;
 import io.runflat.transport.Transport;
 import io.runflat.transport.multiplex.Multiplexer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** The entry point of the replication module: one shard for each event loop, all following the metadata. */
@@ -87,6 +89,16 @@ public final class ReplicaManager implements Shards, MetadataListener {
     /** Thread-safe. */
     public BackfillProgress getBackfillProgress() {
         return backfillTracker.getProgress();
+    }
+
+    /** Precedes the first image. {@code storeFactory} creates the store of the shard that runs on the given loop. */
+    public void setRemoteStores(Function<EventLoop, RemoteLogStore> storeFactory) {
+        contexts.forEach(context -> context.setRemoteStore(storeFactory.apply(context.getLoop())));
+    }
+
+    /** The committed bytes of this broker's tiered leaders that are in no object. Thread-safe. */
+    public long getUploadBacklogBytes() {
+        return contexts.stream().mapToLong(ShardContext::getUploadBacklogBytes).sum();
     }
 
     public TransactionRouter getTransactionRouter() {

@@ -9,6 +9,8 @@ import io.runflat.storage.DataDirectory;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -77,6 +79,11 @@ public final class QuarantineCopy {
             filePosition += batches.readableBytes();
             return;
         }
+        OffsetRange remote = log.getRanges().findRemoteRange(nextOffset);
+        if (status == ReadStatus.ABSENT && remote != null && remote.containsOffset(nextOffset)) {
+            recordRemoteRange(remote);
+            return;
+        }
         if (status != ReadStatus.PENDING) {
             nextOffset = UnreadableRanges.listRanges(log).stream()
                     .filter(range -> range.containsOffset(nextOffset))
@@ -85,6 +92,20 @@ public final class QuarantineCopy {
                     .orElse(nextOffset);
         }
         loop.scheduleMs(RETRY_DELAY_MS, this::copyBatches);
+    }
+
+    /** The range may not fit on the disk, so a file names the newest object, whose footer lists the others. */
+    private void recordRemoteRange(OffsetRange range) {
+        String objectName =
+                Objects.requireNonNull(log.getRemoteHead()).entry().key().formatName();
+        nextOffset = range.endOffset();
+        var _ = directory
+                .writeQuarantinedFile(
+                        "%s_%d_%d_%d_discarded.remote"
+                                .formatted(log.getPartitionId(), range.startOffset(), range.endOffset(), end.epoch()),
+                        0,
+                        StandardCharsets.US_ASCII.encode(objectName + "\n"))
+                .whenComplete((_, _) -> loop.execute(this::copyBatches));
     }
 
     private ReadStatus readBatches(ByteBuf output) {

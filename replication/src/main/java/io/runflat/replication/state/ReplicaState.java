@@ -11,6 +11,9 @@ import io.runflat.storage.AbsentRange;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.LogStore;
 import io.runflat.storage.PartitionLog;
+import io.runflat.storage.RemoteHead;
+import io.runflat.storage.RemoteLog;
+import io.runflat.storage.RemoteLogStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -44,6 +47,7 @@ public final class ReplicaState {
 
     private boolean notificationScheduled;
     private @Nullable ReadBarrier barrier;
+    private @Nullable RemoteLog remoteLog;
 
     public ReplicaState(
             ShardContext shard, DataDirectory directory, LogStore store, PartitionLog log, TopicInfo topic) {
@@ -96,6 +100,38 @@ public final class ReplicaState {
 
     public PartitionLog getLog() {
         return log;
+    }
+
+    /** Returns the broker's object store if the topic is tiered, and otherwise null. */
+    public @Nullable RemoteLogStore findRemoteStore() {
+        RemoteLogStore remoteStore = shard.findRemoteStore();
+        return remoteStore != null && getTopic().config().isTiered() ? remoteStore : null;
+    }
+
+    /** Opens it on first use. Returns null if the broker has no object store. */
+    public @Nullable RemoteLog findRemoteLog() {
+        RemoteLogStore remoteStore = shard.findRemoteStore();
+        if (remoteLog == null && remoteStore != null) {
+            remoteLog = remoteStore.openLog(getId(), log.getRanges().getRemote()::notifyReadReady);
+        }
+        return remoteLog;
+    }
+
+    public void closeRemoteLog() {
+        if (remoteLog != null) {
+            remoteLog.close();
+        }
+    }
+
+    /** See {@link io.runflat.storage.RemoteRanges#adoptHead}. A broker without a store could not read the objects. */
+    public boolean adoptRemoteHead(RemoteHead head) {
+        return shard.findRemoteStore() != null && log.getRanges().getRemote().adoptHead(head);
+    }
+
+    /** While nothing can be evicted, tiered topics leave the last free space to the offsets topic. */
+    public boolean isOutOfTieredSpace() {
+        RemoteLogStore remoteStore = findRemoteStore();
+        return remoteStore != null && !directory.hasSpareSpace() && !remoteStore.isAvailable();
     }
 
     public UnsequencedProducers getUnsequencedProducers() {

@@ -4,11 +4,13 @@ import io.runflat.common.EventLoop;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.MetadataDelta;
+import io.runflat.storage.RemoteLogStore;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,8 @@ public final class ShardContext {
     private long brokerEpoch = NOT_REGISTERED;
     private long followerDelayNanos;
     private long aclVersion;
+    private volatile @Nullable RemoteLogStore remoteStore;
+    private final AtomicLong uploadBacklogBytes = new AtomicLong();
 
     private volatile long leaseExpiryNanos;
     private volatile long leaseStartNanos;
@@ -121,6 +125,25 @@ public final class ShardContext {
     /** A follower with a larger backlog joins at the high watermark. */
     public long getMaxCatchUpBytes() {
         return maxCatchUpBytes;
+    }
+
+    /** Thread-safe. Precedes the first image. */
+    public void setRemoteStore(RemoteLogStore store) {
+        remoteStore = store;
+    }
+
+    /** Returns null if the broker has no object store. */
+    public @Nullable RemoteLogStore findRemoteStore() {
+        return remoteStore;
+    }
+
+    public void addUploadBacklogBytes(long sizeBytes) {
+        uploadBacklogBytes.addAndGet(sizeBytes);
+    }
+
+    /** The committed bytes of this shard's tiered leaders that are in no object. Thread-safe. */
+    public long getUploadBacklogBytes() {
+        return uploadBacklogBytes.get();
     }
 
     /** See {@link Ticker}. */

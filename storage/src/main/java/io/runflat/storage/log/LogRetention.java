@@ -24,10 +24,10 @@ final class LogRetention {
 
     void checkRetention() {
         log.commitTimes.stampExtents();
+        ranges.checkRemoteRetention();
         if (state.extents.isEmpty()) {
             return;
         }
-        ranges.evictSegments();
         sizes.removeOutdatedMeasurements();
         long endOffset = Math.max(findEndByTime(), findEndBySize());
         if (endOffset > state.getStartOffset()) {

@@ -109,9 +109,9 @@ final class RangeTracker implements LogRanges {
         return remote;
     }
 
-    void evictSegments() {
+    void checkRemoteRetention() {
         if (remote != null) {
-            remote.evictSegments();
+            remote.checkRetention();
         }
     }
 

@@ -34,6 +34,7 @@ final class RemoteRangeTracker implements RemoteRanges {
     private final ColdLogReader coldReader;
     private final DirectoryIoStatus status;
 
+    private Runnable checkListener = () -> {};
     private boolean isEvictionEnabled;
     private long localRetentionMs = LogConfig.UNLIMITED;
     private long localRetentionBytes = LogConfig.UNLIMITED;
@@ -73,7 +74,7 @@ final class RemoteRangeTracker implements RemoteRanges {
         });
         awaitDurability(head);
         mergeRemoteHoles(head);
-        log.shard.loop.execute(() -> log.notifyListener(PartitionLog.Listener::onReadReady));
+        log.shard.loop.execute(this::notifyReadReady);
         return true;
     }
 
@@ -143,12 +144,21 @@ final class RemoteRangeTracker implements RemoteRanges {
     }
 
     @Override
-    public boolean isSpaceLow() {
-        return status.isMostlyUsed() || !status.hasSpareSpace();
+    public void setCheckListener(Runnable listener) {
+        checkListener = listener;
     }
 
-    /** Runs with each retention check. */
-    void evictSegments() {
+    @Override
+    public void notifyReadReady() {
+        log.notifyListener(PartitionLog.Listener::onReadReady);
+    }
+
+    void checkRetention() {
+        evictSegments();
+        checkListener.run();
+    }
+
+    private void evictSegments() {
         RemoteHead head = state.getRemoteHead();
         if (head == null || log.bypass.isActive()) {
             return;

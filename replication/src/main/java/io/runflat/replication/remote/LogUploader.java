@@ -1,0 +1,159 @@
+package io.runflat.replication.remote;
+
+import io.runflat.common.ClusterTime;
+import io.runflat.common.CodeProbes;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.ShardContext;
+import io.runflat.storage.OffsetRange;
+import io.runflat.storage.PartitionLog;
+import io.runflat.storage.RemoteHead;
+import io.runflat.storage.RemoteLog;
+import io.runflat.storage.RemoteRanges;
+import io.runflat.storage.WorkClass;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a leader uploads its stable offsets, one object at a time. Owned by the shard's event loop. */
+final class LogUploader {
+    private static final long MIN_UPLOAD_BYTES = 16 << 20;
+    private static final long MAX_DELAY_MS = 15 * 60_000;
+    /** Bounds the burst of reads that the background budget does not limit. */
+    private static final long MAX_CREDIT_BYTES = 256 << 20;
+
+    private static final long NOT_WAITING = Long.MAX_VALUE;
+
+    private final ReplicaState replica;
+    private final ShardContext shard;
+    private final PartitionLog log;
+    private final RemoteRanges remoteRanges;
+    private final RemoteLog remoteLog;
+    private final CommitTimeBound commitTime;
+
+    private @Nullable ObjectUpload upload;
+    /** A head that the log could not adopt during a WAL bypass. */
+    private @Nullable RemoteHead pendingHead;
+
+    private long waitingSinceMs = NOT_WAITING;
+    /** An incomplete ISR member has skipped no offset at or above this one. */
+    private long requiredOffset;
+
+    private int requiredPartitionEpoch = -1;
+    /** The growth of the log up to {@link #creditedOffset} that no upload has read yet. */
+    private long creditBytes;
+
+    private long creditedOffset;
+    private long backlogBytes;
+
+    LogUploader(ReplicaState replica, RemoteLog remoteLog) {
+        this.replica = replica;
+        this.shard = replica.getShard();
+        this.log = replica.getLog();
+        this.remoteRanges = log.getRanges().getRemote();
+        this.remoteLog = remoteLog;
+        this.commitTime = new CommitTimeBound(shard.getLoop().getClock());
+        this.creditedOffset = log.getCommittedOffset();
+    }
+
+    void checkBacklog() {
+        if (pendingHead != null && !log.getBypass().isActive()) {
+            adoptHead(pendingHead);
+        }
+        long committedOffset = log.getCommittedOffset();
+        commitTime.recordCommit(committedOffset, remoteRanges.getClusterTime());
+        if (committedOffset > creditedOffset) {
+            creditBytes = Math.min(MAX_CREDIT_BYTES, creditBytes + estimateBytes(creditedOffset, committedOffset));
+            creditedOffset = committedOffset;
+        }
+        PartitionInfo info = replica.getInfo();
+        if (!info.incompleteReplicas().isEmpty() && info.partitionEpoch() != requiredPartitionEpoch) {
+            requiredPartitionEpoch = info.partitionEpoch();
+            requiredOffset = committedOffset;
+        }
+        startUploadIfDue();
+    }
+
+    void stop() {
+        setBacklogBytes(0);
+        if (upload != null) {
+            upload.abort();
+        }
+    }
+
+    private void startUploadIfDue() {
+        long baseOffset = getBaseOffset();
+        setBacklogBytes(estimateBytes(baseOffset, log.getCommittedOffset()));
+        long stableOffset = log.getTransactionHistory().getLastStableOffset(log.getCommittedOffset());
+        if (baseOffset >= stableOffset) {
+            waitingSinceMs = NOT_WAITING;
+            return;
+        }
+        waitingSinceMs = Math.min(waitingSinceMs, shard.getTimeMs());
+        // Without a controller there is no reading to wait for. The time of a later object then bounds this one's.
+        boolean hasTime = shard.hasLease() && remoteRanges.getClusterTime() != null;
+        long endOffset = hasTime ? Math.min(stableOffset, commitTime.getEndOffset()) : stableOffset;
+        if (upload != null
+                || pendingHead != null
+                || baseOffset >= endOffset
+                || log.getBypass().isActive()) {
+            return;
+        }
+        long sizeBytes = estimateBytes(baseOffset, endOffset);
+        if (isDue(baseOffset, sizeBytes)) {
+            upload = new ObjectUpload(
+                    replica,
+                    new OffsetRange(baseOffset, endOffset),
+                    hasTime ? commitTime.getTimeMs() : ClusterTime.UNKNOWN_MS,
+                    creditBytes > 0 ? WorkClass.NEEDED_UPLOAD : WorkClass.UPLOAD,
+                    head -> completeUpload(baseOffset, head));
+            upload.start(remoteLog, sizeBytes);
+        }
+    }
+
+    /** A segment can be evicted only once it is uploaded, so the limits of a segment also apply here. */
+    private boolean isDue(long baseOffset, long sizeBytes) {
+        return sizeBytes >= Math.min(MIN_UPLOAD_BYTES, log.getRanges().getMaxSegmentBytes())
+                || shard.getTimeMs() - waitingSinceMs
+                        >= Math.min(
+                                MAX_DELAY_MS,
+                                TieredSegments.getMaxAgeMs(replica.getTopic().config()))
+                || baseOffset < requiredOffset
+                || !replica.getDirectory().hasSpareSpace()
+                || replica.hasBrokerWithFullDirectory();
+    }
+
+    /** After a failure, the next check tries again. */
+    private void completeUpload(long baseOffset, @Nullable RemoteHead head) {
+        upload = null;
+        if (head == null) {
+            return;
+        }
+        CodeProbes.recordHit("replication.object_uploaded");
+        creditBytes = Math.max(0, creditBytes - estimateBytes(baseOffset, head.getEndOffset()));
+        if (log.getBypass().isActive()) {
+            pendingHead = head;
+        } else {
+            adoptHead(head);
+            startUploadIfDue();
+        }
+    }
+
+    private void adoptHead(RemoteHead head) {
+        pendingHead = null;
+        replica.adoptRemoteHead(head);
+        waitingSinceMs = NOT_WAITING;
+    }
+
+    private long getBaseOffset() {
+        RemoteHead head = log.getRemoteHead();
+        return Math.max(log.getStartOffset(), head == null ? 0 : head.getEndOffset());
+    }
+
+    private long estimateBytes(long startOffset, long endOffset) {
+        return startOffset < endOffset ? log.getRanges().estimateBytes(startOffset, endOffset) : 0;
+    }
+
+    private void setBacklogBytes(long sizeBytes) {
+        shard.addUploadBacklogBytes(sizeBytes - backlogBytes);
+        backlogBytes = sizeBytes;
+    }
+}

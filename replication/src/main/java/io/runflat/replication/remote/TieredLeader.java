@@ -1,0 +1,30 @@
+package io.runflat.replication.remote;
+
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.storage.RemoteLog;
+import io.runflat.storage.RemoteRanges;
+
+/** What the leader of a tiered partition does besides replication, for one leader epoch. */
+public final class TieredLeader {
+    private final RemoteRanges remoteRanges;
+    private final LogUploader uploader;
+    private final RemoteRetention retention;
+
+    public TieredLeader(ReplicaState replica, RemoteLog remoteLog) {
+        this.remoteRanges = replica.getLog().getRanges().getRemote();
+        this.uploader = new LogUploader(replica, remoteLog);
+        this.retention = new RemoteRetention(replica, remoteLog);
+        remoteRanges.setCheckListener(this::runChecks);
+    }
+
+    public void stop() {
+        remoteRanges.setCheckListener(() -> {});
+        uploader.stop();
+        retention.stop();
+    }
+
+    private void runChecks() {
+        uploader.checkBacklog();
+        retention.checkRetention();
+    }
+}
