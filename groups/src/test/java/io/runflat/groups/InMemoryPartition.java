@@ -16,6 +16,8 @@ import io.runflat.replication.ReadBounds;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.ReadStatus;
+import io.runflat.storage.TransactionHistory;
+import io.runflat.storage.history.TransactionTable;
 import io.runflat.testkit.SimulatedEventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +28,8 @@ import java.util.function.Consumer;
 public abstract class InMemoryPartition implements Partition {
     public final List<ByteBuf> batches;
     public final List<Runnable> listeners = new ArrayList<>();
+    public final TransactionTable transactions = new TransactionTable();
+    public final List<Long> abortedProducerIds = new ArrayList<>();
     public ReadStatus readStatus = ReadStatus.OK;
     public OffsetRange lostRange;
     public DirectoryId directoryId = DirectoryId.NONE;
@@ -132,9 +136,20 @@ public abstract class InMemoryPartition implements Partition {
 
     @Override
     public ReadBounds getReadBounds() {
-        return isLeader()
-                ? new ReadBounds(getCommittedLogStartOffset(), epochMarkerCommitted ? highWatermark : UNKNOWN_OFFSET)
-                : new ReadBounds(startOffset, highWatermark);
+        ReadBounds bounds = new ReadBounds(
+                isLeader() ? getCommittedLogStartOffset() : startOffset, highWatermark, getStableOffset());
+        return isLeader() && !epochMarkerCommitted ? bounds.removeHighWatermark() : bounds;
+    }
+
+    @Override
+    public TransactionHistory getTransactionHistory() {
+        transactions.advanceCommittedOffset(highWatermark);
+        return transactions;
+    }
+
+    @Override
+    public void requestAbort(long producerId) {
+        abortedProducerIds.add(producerId);
     }
 
     @Override

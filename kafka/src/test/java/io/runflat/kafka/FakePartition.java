@@ -21,6 +21,7 @@ import io.runflat.replication.PartitionError;
 import io.runflat.replication.RejectionHistory;
 import io.runflat.replication.RetryOrder;
 import io.runflat.replication.Shard;
+import io.runflat.replication.TransactionalClient;
 import io.runflat.storage.EpochHistory;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,7 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
 
     int discardedCount;
     ClientActivity lastClient;
+    TransactionalClient lastTransactionalClient;
     String followerReadRack;
 
     boolean renewsLease = true;
@@ -201,6 +203,10 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
         ByteBuf batch = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(source, index, length));
         RecordBatches.setPosition(batch, 0, epochStartOffsets.lastKey(), baseOffset);
         batches.add(batch);
+        if (RecordBatches.isTransactional(batch, 0)) {
+            transactions.recordBatch(batch, 0, 0);
+        }
+        lastTransactionalClient = request.getTransactionalClient();
 
         acknowledgments.add(() -> callback.onAppendComplete(PartitionError.NONE, baseOffset, logAppendTimeMs));
         if (autoCommit) {

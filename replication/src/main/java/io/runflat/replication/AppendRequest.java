@@ -15,6 +15,7 @@ public final class AppendRequest {
     private int index;
     private int length;
     private boolean violatesTopicRules;
+    private @Nullable TransactionalClient transactionalClient;
 
     /** {@code origin} is null for an append of the broker itself. */
     public AppendRequest(@Nullable AppendOrigin origin, int timeoutMs) {
@@ -37,6 +38,16 @@ public final class AppendRequest {
     public AppendRequest setViolatesTopicRules(boolean isViolation) {
         violatesTopicRules = isViolation;
         return this;
+    }
+
+    /** Applies to all later batches. A transactional batch is rejected without it. */
+    public AppendRequest setTransactionalClient(@Nullable TransactionalClient client) {
+        transactionalClient = client;
+        return this;
+    }
+
+    public @Nullable TransactionalClient getTransactionalClient() {
+        return transactionalClient;
     }
 
     public boolean violatesTopicRules() {

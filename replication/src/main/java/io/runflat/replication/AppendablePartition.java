@@ -18,6 +18,12 @@ public interface AppendablePartition extends PartitionStatus {
     }
 
     /**
+     * On the leader, asks the coordinator to abort the producer's open transaction in all its partitions. One that is
+     * already decided keeps its outcome.
+     */
+    void requestAbort(long producerId);
+
+    /**
      * On a confirmed leader, returns an offset up to the high watermark that covers every commit before the monotonic
      * {@code fromNanos}, and no batch that was passed to {@link #append} after {@code toNanos}. Returns
      * {@link #UNKNOWN_OFFSET} if none is known.

@@ -27,5 +27,7 @@ public enum PartitionError {
     TRANSACTION_ABORTABLE,
     /** The producer ID does not belong to the request's transactional ID. */
     INVALID_PRODUCER_ID_MAPPING,
+    /** The batch is transactional, and its request has no {@link TransactionalClient}. Nothing was appended. */
+    TRANSACTIONAL_ID_MISSING,
     OFFSET_OUT_OF_RANGE
 }

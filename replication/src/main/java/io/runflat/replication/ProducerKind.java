@@ -2,24 +2,26 @@ package io.runflat.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordBatches;
+import io.runflat.common.TransactionalProducerIds;
 
-/** Which rules order and deduplicate a batch. */
+/** Which rules order and deduplicate a batch. Control batches are not admitted, so they have no kind. */
 public enum ProducerKind {
     /** Has no producer ID. Its connection defines the order, and a retry is a new batch. */
     UNSEQUENCED,
-    IDEMPOTENT;
+    IDEMPOTENT,
+    /** Has sequences, and needs a transaction that lists the partition. */
+    TRANSACTIONAL;
 
-    /** The batch must have a whole header. */
+    /** The batch must have a whole header, whose transactional flag agrees with its producer ID. */
     public static ProducerKind readKind(ByteBuf source, int index) {
-        return RecordBatches.getProducerId(source, index) == RecordBatches.NO_PRODUCER_ID ? UNSEQUENCED : IDEMPOTENT;
+        long producerId = RecordBatches.getProducerId(source, index);
+        if (producerId == RecordBatches.NO_PRODUCER_ID) {
+            return UNSEQUENCED;
+        }
+        return TransactionalProducerIds.isTransactional(producerId) ? TRANSACTIONAL : IDEMPOTENT;
     }
 
     public boolean hasSequences() {
         return this != UNSEQUENCED;
-    }
-
-    /** Returns whether a partition that can have lost the producer's state accepts any sequence as its first. */
-    public boolean continuesAfterStateLoss() {
-        return this == IDEMPOTENT;
     }
 }

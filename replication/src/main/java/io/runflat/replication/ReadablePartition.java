@@ -4,12 +4,24 @@ import io.runflat.common.BatchSink;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.ReadStatus;
+import io.runflat.storage.TransactionHistory;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's committed records, and the proof that they are current. */
 public interface ReadablePartition extends PartitionStatus {
     ReadBounds getReadBounds();
+
+    /** Valid until the end of the current task. */
+    TransactionHistory getTransactionHistory();
+
+    /**
+     * Returns the offset, at most the high watermark, below which every transaction has a committed outcome. Clients
+     * get {@link ReadBounds#lastStableOffset}, since this one can be outdated or below the log start.
+     */
+    default long getStableOffset() {
+        return getTransactionHistory().getLastStableOffset(getHighWatermark());
+    }
 
     /**
      * The log start that a leader may show to clients, since no election lowers it. It trails

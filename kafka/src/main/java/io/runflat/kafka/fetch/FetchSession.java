@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -62,6 +63,7 @@ final class FetchSession {
 
     private int firstShardIndex;
     private boolean wasLimited;
+    private boolean readsCommitted;
 
     FetchSession(Shards shards, Workers workers, ClientMemoryBudget memory, String listenerName) {
         this.shards = shards;
@@ -142,7 +144,9 @@ final class FetchSession {
             CodeProbes.recordHit("kafka.fetch_without_lease");
             partitions.values().forEach(FetchSessionPartition::requireRead);
         }
-        boolean includesIdle = !hasLease || !wasCheckedAgainst(permissions);
+        boolean requestsCommitted = data.isolationLevel() == IsolationLevel.READ_COMMITTED.id();
+        boolean includesIdle = !hasLease || !wasCheckedAgainst(permissions) || requestsCommitted != readsCommitted;
+        readsCommitted = requestsCommitted;
         permissionsVersion = permissions.getVersion();
         requestNumber++;
         rackRouter.setClientRack(data.rackId());
@@ -243,6 +247,7 @@ final class FetchSession {
             return false;
         }
         partition.setRequestNumber(requestNumber);
+        partition.setReadsCommitted(readsCommitted);
         if (partition.getPartitionId() == null) {
             partition.openResult(visitedPartitions);
             partition.setError(

@@ -7,6 +7,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.kafka.codec.BufferedRecords;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.replication.ReadBounds;
+import io.runflat.replication.ReadablePartition;
 import java.util.List;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class FetchSessionPartition {
     static final long UNKNOWN_OFFSET = -1;
 
-    /** A gap batch, and the leader epoch of the replica when it was read. */
+    /** A gap batch or a skipped aborted batch, and the leader epoch of the replica when it was read. */
     record Gap(int batchEpoch, long baseOffset, long endOffset, int replicaEpoch) {}
 
     private final TopicReference topic;
@@ -34,7 +35,9 @@ final class FetchSessionPartition {
     private boolean verified;
 
     private long highWatermark = UNKNOWN_OFFSET;
+    private long lastStableOffset = UNKNOWN_OFFSET;
     private long logStartOffset = UNKNOWN_OFFSET;
+    private boolean readsCommitted;
     private boolean offsetsUnreported = true;
     private @Nullable PartitionData result;
     private @Nullable BufferedRecords records;
@@ -78,6 +81,29 @@ final class FetchSessionPartition {
         position = newPosition;
     }
 
+    /** Returns whether the isolation level is {@code read_committed}. */
+    boolean readsCommitted() {
+        return readsCommitted;
+    }
+
+    void setReadsCommitted(boolean isCommitted) {
+        if (readsCommitted != isCommitted) {
+            readsCommitted = isCommitted;
+            verified = false;
+            leadingGap = null;
+        }
+    }
+
+    /** Returns the offset up to which the client may read from {@code replica}. */
+    long getReadLimit(ReadablePartition replica) {
+        return readsCommitted ? replica.getStableOffset() : replica.getHighWatermark();
+    }
+
+    /** The offset that the result reports as the end of the readable records. */
+    private long getReportedEndOffset() {
+        return readsCommitted ? lastStableOffset : highWatermark;
+    }
+
     /** The last request that submitted this partition. */
     long getRequestNumber() {
         return requestNumber;
@@ -105,7 +131,7 @@ final class FetchSessionPartition {
 
     /** Returns whether the client has read everything, so that no read is needed until the replica's listener runs. */
     boolean isIdle() {
-        return verified && highWatermark != UNKNOWN_OFFSET && position.fetchOffset() == highWatermark;
+        return verified && getReportedEndOffset() != UNKNOWN_OFFSET && position.fetchOffset() == getReportedEndOffset();
     }
 
     /** Starts this request's result, unless it exists, and adds the partition to {@code visitedPartitions}. */
@@ -151,8 +177,9 @@ final class FetchSessionPartition {
     }
 
     /** Returns whether the result tells the client that no further record is committed. */
-    boolean hasReachedHighWatermark() {
-        return highWatermark != UNKNOWN_OFFSET && readOffset >= highWatermark;
+    boolean hasReachedEnd() {
+        long endOffset = lastStableOffset == UNKNOWN_OFFSET ? highWatermark : getReportedEndOffset();
+        return endOffset != UNKNOWN_OFFSET && readOffset >= endOffset;
     }
 
     /** Continues after offsets that have no records. */
@@ -192,7 +219,10 @@ final class FetchSessionPartition {
 
     void setBounds(ReadBounds bounds) {
         verified = true;
-        offsetsUnreported |= bounds.highWatermark() != highWatermark || bounds.logStartOffset() != logStartOffset;
+        offsetsUnreported |= bounds.highWatermark() != highWatermark
+                || bounds.lastStableOffset() != lastStableOffset
+                || bounds.logStartOffset() != logStartOffset;
+        lastStableOffset = bounds.lastStableOffset();
         highWatermark = bounds.highWatermark();
         logStartOffset = bounds.logStartOffset();
     }
@@ -206,6 +236,7 @@ final class FetchSessionPartition {
     void markUnverified() {
         verified = false;
         highWatermark = UNKNOWN_OFFSET;
+        lastStableOffset = UNKNOWN_OFFSET;
     }
 
     /** Records that were already read are committed, so they are returned and the error waits for the next request. */
@@ -229,9 +260,11 @@ final class FetchSessionPartition {
      */
     void setBelowLogStartError() {
         long knownHighWatermark = highWatermark;
+        long knownStableOffset = lastStableOffset;
         discardRecords();
         setError(Errors.OFFSET_OUT_OF_RANGE);
         highWatermark = knownHighWatermark;
+        lastStableOffset = knownStableOffset;
     }
 
     void setPreferredReplica(int brokerId) {
@@ -263,15 +296,15 @@ final class FetchSessionPartition {
     PartitionData takeResult(boolean required, boolean reportsGap) {
         PartitionData data = null;
         boolean hasOnlyGaps = records == null && hasRecords() && !hasFailed();
-        if (leadingGap != null && hasOnlyGaps && (reportsGap || hasReachedHighWatermark())) {
+        if (leadingGap != null && hasOnlyGaps && (reportsGap || hasReachedEnd())) {
             records = createGapRecords(leadingGap);
         }
         if (required || offsetsUnreported || records != null || hasFailed()) {
             data = result == null ? new PartitionData() : result;
-            // There are no transactions, so the last stable offset is the high watermark.
+            // The list of aborted transactions stays empty, since the records omit their batches.
             data.setPartitionIndex(position.partition())
                     .setHighWatermark(highWatermark)
-                    .setLastStableOffset(highWatermark)
+                    .setLastStableOffset(lastStableOffset)
                     .setLogStartOffset(logStartOffset)
                     .setRecords(records == null ? MemoryRecords.EMPTY : records);
         }

@@ -12,6 +12,7 @@ import io.runflat.replication.ReadBounds;
 import io.runflat.replication.ReadablePartition;
 import io.runflat.replication.Shard;
 import io.runflat.storage.ReadStatus;
+import io.runflat.storage.TransactionHistory;
 import java.util.Objects;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.protocol.Errors;
@@ -30,10 +31,19 @@ final class PartitionReader implements BatchSink {
         FAILED
     }
 
+    /** Bounds the time that one request spends on a shard's aborted batches, which no byte limit counts. */
+    private static final int MAX_SKIPPED_BYTES = 1 << 20;
+
     private final RecordBuffer buffer;
     private final RackRouter rackRouter;
     private @Nullable FetchSessionPartition target;
     private int targetEpoch;
+
+    /** Null unless the target's isolation level is {@code read_committed}. */
+    private @Nullable TransactionHistory transactions;
+
+    private long limitOffset;
+    private long skippedBytes;
 
     PartitionReader(RecordBuffer buffer, RackRouter rackRouter) {
         this.rackRouter = rackRouter;
@@ -111,22 +121,35 @@ final class PartitionReader implements BatchSink {
         int endIndex = index + length;
         int runIndex = index;
         for (int next = index; next < endIndex; next += RecordBatches.getSize(source, next)) {
-            if (RecordBatches.isGap(source, next)) {
+            if (RecordBatches.isGap(source, next) || (transactions != null && isHidden(transactions, source, next))) {
                 long baseOffset = RecordBatches.getBaseOffset(source, next);
                 if (runIndex < next) {
                     buffer.addBatches(source, runIndex, next - runIndex, partition.extendRecords(baseOffset));
+                }
+                if (transactions != null && baseOffset >= limitOffset) {
+                    return;
                 }
                 partition.skipGap(new FetchSessionPartition.Gap(
                         RecordBatches.getLeaderEpoch(source, next),
                         baseOffset,
                         RecordBatches.getEndOffset(source, next),
                         targetEpoch));
-                runIndex = next + RecordBatches.HEADER_SIZE;
+                runIndex = next + RecordBatches.getSize(source, next);
+                skippedBytes += RecordBatches.isGap(source, next) ? 0 : runIndex - next;
             }
         }
         if (runIndex < endIndex) {
             buffer.addBatches(source, runIndex, endIndex - runIndex, partition.extendRecords(endOffset));
         }
+    }
+
+    /** Returns whether {@code read_committed} excludes the batch. */
+    private boolean isHidden(TransactionHistory history, ByteBuf source, int index) {
+        long baseOffset = RecordBatches.getBaseOffset(source, index);
+        return baseOffset >= limitOffset
+                || (RecordBatches.isTransactional(source, index)
+                        && !RecordBatches.isControl(source, index)
+                        && history.isAborted(RecordBatches.getProducerId(source, index), baseOffset));
     }
 
     /**
@@ -167,11 +190,14 @@ final class PartitionReader implements BatchSink {
         targetEpoch = replica.getInfo().leaderEpoch();
         partition.skipKnownGaps(targetEpoch);
         int partitionLimitBytes = Math.max(partition.getPosition().partitionMaxBytes(), 0);
-        while (partition.getReadOffset() < replica.getHighWatermark()) {
+        transactions = partition.readsCommitted() ? replica.getTransactionHistory() : null;
+        limitOffset = partition.getReadLimit(replica);
+        long skipLimitBytes = Math.max(MAX_SKIPPED_BYTES, skippedBytes + 1);
+        while (partition.getReadOffset() < limitOffset) {
             int bufferBytes = buffer.getSizeBytes();
             int maxBytes = Math.min(limitBytes - bufferBytes, partitionLimitBytes - partition.getRecordBytes());
             boolean allowsOversizedBatch = allowsOversize && bufferBytes == 0;
-            if (maxBytes < RecordBatches.HEADER_SIZE && !allowsOversizedBatch) {
+            if ((maxBytes < RecordBatches.HEADER_SIZE && !allowsOversizedBatch) || skippedBytes >= skipLimitBytes) {
                 return Result.LIMITED;
             }
             long offset = partition.getReadOffset();

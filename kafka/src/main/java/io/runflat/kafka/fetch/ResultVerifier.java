@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the results of one Fetch against their replicas. A result that reaches the high watermark tells the client
- * that nothing else is committed, so it needs proof that this held when the request arrived. Runs on any shard.
+ * that nothing else is committed, so it needs proof that this held when the request arrived. For
+ * {@code read_committed}, the last stable offset has that role, and the same proof covers it. Runs on any shard.
  */
 record ResultVerifier(String clientRack, long arrivalNanos) {
     /** Ordered by how long a response may wait for the result. */
@@ -50,18 +51,19 @@ record ResultVerifier(String clientRack, long arrivalNanos) {
         }
         if (partition.getPosition().fetchOffset() < replica.getLogStartOffset()) {
             // A high watermark below the log start is outdated.
-            if (partition.hasRecords() || partition.hasReachedHighWatermark()) {
+            if (partition.hasRecords() || partition.hasReachedEnd()) {
                 partition.discardRecords();
             }
             return Status.VERIFIED;
         }
-        return partition.hasReachedHighWatermark() ? confirmLogEnd(partition, replica) : Status.VERIFIED;
+        return partition.hasReachedEnd() ? confirmLogEnd(partition, replica) : Status.VERIFIED;
     }
 
     /** A high watermark that has passed the result is a lower bound, which needs no confirmation. */
     private Status confirmLogEnd(FetchSessionPartition partition, ReadablePartition replica) {
         boolean isAboveLogEnd = partition.getReadOffset() > replica.getLogEndOffset();
-        if (replica.getHighWatermark() <= partition.getReadOffset() && !replica.confirmHighWatermarkAt(arrivalNanos)) {
+        if (partition.getReadLimit(replica) <= partition.getReadOffset()
+                && !replica.confirmHighWatermarkAt(arrivalNanos)) {
             return partition.hasRecords() || isAboveLogEnd ? Status.ACTIVE_UNCONFIRMED : Status.IDLE_UNCONFIRMED;
         }
         partition.setBounds(replica.getReadBounds());

@@ -15,6 +15,7 @@ import io.runflat.replication.Shards;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -23,7 +24,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartit
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
 
-/** ListOffsets. Both isolation levels get the same answers, since there are no transactions. */
+/** ListOffsets. With {@code read_committed}, the log ends at the last stable offset. */
 public final class ListOffsetsApi implements ApiFamily {
     /** Below the clients' request timeouts, so that a stalled disk does not cost them the connection. */
     private static final long TIMEOUT_MS = 10_000;
@@ -74,6 +75,7 @@ public final class ListOffsetsApi implements ApiFamily {
                                         leader,
                                         call,
                                         partition.timestamp(),
+                                        request.isolationLevel() == IsolationLevel.READ_COMMITTED.id(),
                                         context.getVersion(),
                                         result,
                                         connection,

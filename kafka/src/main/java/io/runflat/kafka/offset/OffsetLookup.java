@@ -27,6 +27,7 @@ record OffsetLookup(
         Partition leader,
         LeaderCall call,
         long timestamp,
+        boolean readsCommitted,
         short version,
         ListOffsetsPartitionResponse response,
         ClientConnection connection,
@@ -54,10 +55,18 @@ record OffsetLookup(
         } else if (!confirmLogEnd()) {
             retryLookup();
         } else if (timestamp == LATEST_TIMESTAMP) {
-            completeLookup(new RecordPosition(
-                    leader.getHighWatermark(), -1, leader.getInfo().leaderEpoch()));
+            findLatestOffset();
         } else {
             findMaxBatch(leader.getLogStartOffset(), NO_RECORD);
+        }
+    }
+
+    private void findLatestOffset() {
+        long offset = readsCommitted ? leader.getReadBounds().lastStableOffset() : leader.getHighWatermark();
+        if (offset == Partition.UNKNOWN_OFFSET) {
+            retryLookup();
+        } else {
+            completeLookup(new RecordPosition(offset, -1, leader.getInfo().leaderEpoch()));
         }
     }
 
@@ -114,8 +123,12 @@ record OffsetLookup(
         if (hasUncommittedDeletion()) {
             leader.recordLogStartWait();
             retryLookup();
-        } else {
+        } else if (!readsCommitted || record.offset() < leader.getStableOffset()) {
             completeLookup(record);
+        } else if (confirmLogEnd()) {
+            completeLookup(NO_RECORD);
+        } else {
+            retryLookup();
         }
     }
 

@@ -12,10 +12,12 @@ import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.protocol.LeaderHint;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.kafka.record.InvalidRecords;
+import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.ClientActivity;
 import io.runflat.replication.ClientProfile;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shards;
+import io.runflat.replication.TransactionalClient;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -42,7 +44,13 @@ final class ProduceOperation {
     /** Clients that send older versions, such as librdkafka, do not retry THROTTLING_QUOTA_EXCEEDED. */
     private static final int MIN_QUOTA_ERROR_VERSION = 11;
 
+    private static final int MIN_ABORTABLE_ERROR_VERSION = 11;
+
+    /** Clients that send this version or a later one send no AddPartitionsToTxn (KIP-890). */
+    private static final int MIN_REGISTRATION_VERSION = 12;
+
     private final InFlightRequest request;
+    private final @Nullable TransactionalClient transactionalClient;
     private final Shards shards;
     private final short acks;
     private final ClientSoftware software;
@@ -83,6 +91,18 @@ final class ProduceOperation {
                 data.timeoutMs(),
                 shards.getImage().version());
         response.setThrottleTimeMs(request.chargeProduceQuota());
+        String transactionalId = data.transactionalId();
+        this.transactionalClient = transactionalId != null
+                        && !transactionalId.isEmpty()
+                        && request.getPermissions().isAllowedOnTransactionalId(AclOperation.WRITE, transactionalId)
+                ? new TransactionalClient(transactionalId, getVersion() >= MIN_REGISTRATION_VERSION)
+                : null;
+    }
+
+    /** Returns null unless the request has a transactional ID that the client may write with. */
+    @Nullable
+    TransactionalClient getTransactionalClient() {
+        return transactionalClient;
     }
 
     short getVersion() {
@@ -135,6 +155,16 @@ final class ProduceOperation {
                                 : Partitions.convertError(error),
                         "the topic has reached its limit of producer IDs on this broker; "
                                 + "new producers are accepted when idle ones expire");
+            case TRANSACTION_ABORTABLE ->
+                new ApiError(
+                        getVersion() >= MIN_ABORTABLE_ERROR_VERSION
+                                ? Errors.TRANSACTION_ABORTABLE
+                                : Errors.INVALID_TXN_STATE,
+                        "the partition is not part of an ongoing transaction of this producer");
+            case TRANSACTIONAL_ID_MISSING ->
+                new ApiError(
+                        Partitions.convertError(error),
+                        "a transactional batch needs a transactional ID on which the client has the Write permission");
             default -> new ApiError(Partitions.convertError(error));
         };
     }

@@ -65,7 +65,8 @@ final class ShardAppend {
         this.operation = operation;
         this.queue = queue;
         this.origin = operation.getTiming().createOrigin(queue.getRejections());
-        this.appendRequest = new AppendRequest(origin, operation.getTimeoutMs());
+        this.appendRequest = new AppendRequest(origin, operation.getTimeoutMs())
+                .setTransactionalClient(operation.getTransactionalClient());
     }
 
     /** {@code earlierRejection} is from the time before the partition existed. */

@@ -59,6 +59,7 @@ public final class Partitions {
             case TOPIC_RULE_VIOLATED -> Errors.INVALID_RECORD;
             case TRANSACTION_ABORTABLE -> Errors.TRANSACTION_ABORTABLE;
             case INVALID_PRODUCER_ID_MAPPING -> Errors.INVALID_PRODUCER_ID_MAPPING;
+            case TRANSACTIONAL_ID_MISSING -> Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
             case OFFSET_OUT_OF_RANGE -> Errors.OFFSET_OUT_OF_RANGE;
         };
     }

@@ -3,6 +3,7 @@ package io.runflat.kafka.record;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
+import io.runflat.common.TransactionalProducerIds;
 import io.runflat.kafka.record.InvalidRecords.Violation;
 import io.runflat.metadata.TopicConfig;
 import org.apache.kafka.common.protocol.Errors;
@@ -51,7 +52,7 @@ public final class BatchValidator {
             return createInvalidRecordError("producer ID " + producerId + ", producer epoch " + producerEpoch
                     + " and base sequence " + baseSequence + " must not be negative");
         }
-        return checkAttributes(RecordBatches.getAttributes(buffer, index), version);
+        return checkAttributes(RecordBatches.getAttributes(buffer, index), producerId, version);
     }
 
     /**
@@ -103,20 +104,22 @@ public final class BatchValidator {
         return rules.allowsTimestamp(reader.getTimestamp()) ? null : Violation.TIMESTAMP;
     }
 
-    private static ApiError checkAttributes(short attributes, short version) {
+    private static ApiError checkAttributes(short attributes, long producerId, short version) {
         if ((attributes & CONTROL_FLAG) != 0) {
             return createInvalidRecordError("clients cannot write control batches");
         }
-        if ((attributes & TRANSACTIONAL_FLAG) != 0) {
-            return createInvalidRecordError("Runflat does not support transactions");
+        boolean isTransactional = (attributes & TRANSACTIONAL_FLAG) != 0;
+        if (isTransactional != TransactionalProducerIds.isTransactional(producerId)) {
+            return createInvalidRecordError("the batch is " + (isTransactional ? "" : "not ")
+                    + "transactional, unlike its producer ID " + producerId);
         }
         if ((attributes & RecordBatches.LOG_APPEND_TIME_FLAG) != 0) {
             return new ApiError(Errors.INVALID_TIMESTAMP, "a producer cannot set the timestamp type LogAppendTime");
         }
-        if ((attributes & ~RecordReader.CODEC_MASK) != 0) {
+        if ((attributes & ~(RecordReader.CODEC_MASK | TRANSACTIONAL_FLAG)) != 0) {
             return createInvalidRecordError("batch has unsupported attributes " + attributes);
         }
-        if (attributes == CompressionType.ZSTD.id && version < MIN_ZSTD_PRODUCE_VERSION) {
+        if ((attributes & RecordReader.CODEC_MASK) == CompressionType.ZSTD.id && version < MIN_ZSTD_PRODUCE_VERSION) {
             return new ApiError(Errors.UNSUPPORTED_COMPRESSION_TYPE, "zstd requires Produce v7, not v" + version);
         }
         return ApiError.NONE;

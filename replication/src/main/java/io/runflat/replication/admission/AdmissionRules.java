@@ -35,9 +35,12 @@ final class AdmissionRules {
     private final PartitionLog log;
     private final RetryOrdering ordering;
     private final DuplicateDetector duplicates;
+    private final TransactionRules transactions;
     private long nextWarningMs;
 
-    AdmissionRules(ReplicaState replica, RetryOrdering ordering, DuplicateDetector duplicates) {
+    AdmissionRules(
+            ReplicaState replica, RetryOrdering ordering, DuplicateDetector duplicates, TransactionRules transactions) {
+        this.transactions = transactions;
         this.replica = replica;
         this.log = replica.getLog();
         this.ordering = ordering;
@@ -65,7 +68,9 @@ final class AdmissionRules {
         if (leader == null) {
             return ordering.decideWithoutLeader(batch);
         }
-        Decision arrivalDecision = ordering.checkArrival(batch, leader);
+        Decision arrivalDecision = batch.kind == ProducerKind.TRANSACTIONAL
+                ? transactions.checkBatch(batch, leader)
+                : ordering.checkArrival(batch, leader);
         if (arrivalDecision != null) {
             return arrivalDecision;
         }

@@ -21,6 +21,8 @@ import io.runflat.replication.leader.PendingAppend;
 import io.runflat.replication.state.CoalescedTask;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.Ticker;
+import io.runflat.replication.transaction.Participant;
+import io.runflat.replication.transaction.TransactionChannel;
 import io.runflat.storage.BatchReader;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -39,6 +41,7 @@ public final class AppendAdmission {
     private final BatchForwarder forwarder;
     private final RetryOrdering ordering;
     private final AdmissionRules rules;
+    private final TransactionRules transactions;
     private final WaitingBatches waiting = new WaitingBatches();
     private final Ticker.Task tickTask;
 
@@ -52,6 +55,7 @@ public final class AppendAdmission {
             ReplicaState replica,
             BatchReader reader,
             BatchForwarder forwarder,
+            TransactionChannel transactionChannel,
             Supplier<@Nullable Leader> findLeader,
             BooleanSupplier isLeadershipExpected) {
         this.replica = replica;
@@ -60,8 +64,9 @@ public final class AppendAdmission {
 
         CoalescedTask resumeTask = new CoalescedTask(replica.getShard().getLoop(), this::decideWaitingBatches);
         this.ordering = new RetryOrdering(replica, forwarder, isLeadershipExpected, resumeTask::requestRun);
-        this.rules =
-                new AdmissionRules(replica, ordering, new DuplicateDetector(replica, reader, resumeTask::requestRun));
+        this.transactions = new TransactionRules(replica, transactionChannel, resumeTask::requestRun);
+        this.rules = new AdmissionRules(
+                replica, ordering, new DuplicateDetector(replica, reader, resumeTask::requestRun), transactions);
         this.tickTask = replica.getShard().getTicker().createTask(() -> {
             decideWaitingBatches();
             if (waiting.isEmpty()) {
@@ -141,8 +146,15 @@ public final class AppendAdmission {
     }
 
     /** Called when a leader epoch of this replica has started. */
-    public void onElected() {
+    public void onElected(Leader leader) {
         getBarrier().onElected();
+        transactions.onElected(leader);
+    }
+
+    /** Returns null unless this replica leads. */
+    public @Nullable Participant findParticipant() {
+        Leader leader = findLeader.get();
+        return leader == null ? null : transactions.getParticipant(leader);
     }
 
     HandoverBarrier getBarrier() {
@@ -156,6 +168,7 @@ public final class AppendAdmission {
     /** Called when a leader epoch of this replica has ended. */
     public void onLeaderResigned() {
         ordering.onLeaderResigned();
+        transactions.onLeaderResigned();
     }
 
     /** Called when the replica is closed. Its held batches keep their waits and their order. */
@@ -242,7 +255,7 @@ public final class AppendAdmission {
         // Without a sequence, the retry after an early error would be stored twice.
         ClientActivity retryingClient = batch.kind.hasSequences() ? findRetryingClient(batch.origin) : null;
         AppendCallback callback = !batch.isForwardable()
-                ? batch
+                ? (batch.registration == null ? batch : TransactionRules.awaitRegistration(batch))
                 : (error, _, _) -> {
                     if (error == PartitionError.NONE) {
                         batch.onAppendComplete(error, baseOffset, logAppendTimeMs);

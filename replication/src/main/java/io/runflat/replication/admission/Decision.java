@@ -52,6 +52,8 @@ sealed interface Decision {
         LOG_SEARCH,
         /** For the offset at which such a search starts. */
         TIMESTAMP_LOOKUP,
+        /** For the coordinator's grant, or for the end of the producer's previous transaction. */
+        TRANSACTION,
         /** For an earlier batch. Unlike the other reasons, this lets the connection's later batches pass. */
         PREDECESSOR
     }

@@ -9,6 +9,7 @@ import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.BatchIdentity;
 import io.runflat.replication.PartitionError;
+import io.runflat.replication.ProducerKind;
 import io.runflat.replication.RejectionHistory.Rejection;
 import io.runflat.replication.admission.Decision.Append;
 import io.runflat.replication.admission.Decision.Duplicate;
@@ -80,7 +81,8 @@ public final class DuplicateDetector {
 
     /** Returns {@link Append} unless the batch may be the retry of an expired producer. */
     Decision searchUnknownProducer(IncomingBatch batch, Leader leader, WaitingBatches earlier) {
-        return isFromUnknownProducer(batch)
+        // A transactional producer does not expire during its transaction, and earlier ones get no retry.
+        return batch.kind == ProducerKind.IDEMPOTENT && isFromUnknownProducer(batch)
                 ? decideUnknownProducer(batch, leader, earlier, batch.canWait(LONG_WAIT_MS))
                 : new Append(leader);
     }
@@ -99,9 +101,8 @@ public final class DuplicateDetector {
      */
     @Nullable
     Decision checkGap(IncomingBatch batch, long classification, Leader leader, WaitingBatches earlier) {
-        boolean isUnknownProducer = classification == ProducerHistory.UNKNOWN_PRODUCER
-                && batch.kind.continuesAfterStateLoss()
-                && ProducerStateLoss.mayHaveLostState(replica, batch.identity.producerId());
+        boolean isUnknownProducer =
+                classification == ProducerHistory.UNKNOWN_PRODUCER && ProducerStateLoss.mayContinue(replica, batch);
         // The previous leader may still be rejecting the predecessor. The Java producer needs the response to one retry
         // before it sends the next, so the wait is shorter once it delays such a response.
         if (!isUnknownProducer

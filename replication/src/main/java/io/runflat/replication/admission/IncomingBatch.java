@@ -15,7 +15,9 @@ import io.runflat.replication.PartitionError;
 import io.runflat.replication.ProducerKind;
 import io.runflat.replication.RejectionHistory;
 import io.runflat.replication.RetryOrder;
+import io.runflat.replication.TransactionalClient;
 import io.runflat.replication.state.ShardContext;
+import io.runflat.replication.transaction.Registration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,7 @@ final class IncomingBatch implements AppendCallback {
     final BatchSupport support;
     final ProducerKind kind;
     final boolean violatesTopicRules;
+    final @Nullable TransactionalClient transactionalClient;
 
     /** In the shard's time. */
     final long arrivalTimeMs;
@@ -53,6 +56,11 @@ final class IncomingBatch implements AppendCallback {
 
     @Nullable
     ExpiredBatchSearch expiredSearch;
+
+    @Nullable
+    Registration registration;
+
+    boolean hasStartedRegistration;
 
     /** Whether an earlier leader appended the batch, at the position in its header. */
     boolean wasAppended;
@@ -87,6 +95,7 @@ final class IncomingBatch implements AppendCallback {
         this.length = request.getLength();
         this.timeoutMs = request.getTimeoutMs();
         this.violatesTopicRules = request.violatesTopicRules();
+        this.transactionalClient = request.getTransactionalClient();
         this.callback = callback;
         this.shard = shard;
         this.arrivalTimeMs = shard.getTimeMs();
@@ -180,8 +189,11 @@ final class IncomingBatch implements AppendCallback {
         if (origin != null && order != null && error == PartitionError.EARLIER_BATCH_REJECTED) {
             order.recordOvertake(identity.checksum(), origin.arrivalTimeMs());
         }
-        boolean isPermanent =
-                error == PartitionError.INVALID_PRODUCER_EPOCH || error == PartitionError.TOPIC_RULE_VIOLATED;
+        boolean isPermanent = error == PartitionError.INVALID_PRODUCER_EPOCH
+                || error == PartitionError.TOPIC_RULE_VIOLATED
+                || error == PartitionError.TRANSACTION_ABORTABLE
+                || error == PartitionError.TRANSACTIONAL_ID_MISSING
+                || error == PartitionError.INVALID_PRODUCER_ID_MAPPING;
         if (origin != null && isPermanent) {
             origin.rejections().recordPermanentError(partitionId, identity);
         } else if (origin != null) {

@@ -2,7 +2,9 @@ package io.runflat.replication.admission;
 
 import io.runflat.control.protocol.AllocateProducerIdsRequest;
 import io.runflat.metadata.TopicCreation;
+import io.runflat.replication.ProducerKind;
 import io.runflat.replication.state.ReplicaState;
+import io.runflat.storage.TransactionalProducer;
 
 /**
  * Tells whether a partition may lack the row of a producer that has had batches acknowledged under its name. Otherwise
@@ -14,7 +16,23 @@ final class ProducerStateLoss {
 
     private ProducerStateLoss() {}
 
-    static boolean mayHaveLostState(ReplicaState replica, long producerId) {
+    /** Returns whether the oldest batch of an unknown producer may have any sequence. */
+    static boolean mayContinue(ReplicaState replica, IncomingBatch batch) {
+        long producerId = batch.identity.producerId();
+        if (batch.kind != ProducerKind.TRANSACTIONAL) {
+            return mayHaveLostState(replica, producerId);
+        }
+        // Sequences continue across the transactions of an epoch, and the row can expire between two of them. The
+        // transaction has no acknowledged batch here unless it is open, or a forced election has discarded that batch.
+        TransactionalProducer producer =
+                replica.getLog().getTransactionHistory().findProducer(producerId);
+        return batch.transactionalClient != null
+                && !batch.transactionalClient.expectsRegistration()
+                && (producer == null || !producer.isOpen())
+                && replica.getInfo().forcedElectionEpoch() < 0;
+    }
+
+    private static boolean mayHaveLostState(ReplicaState replica, long producerId) {
         TopicCreation creation = replica.getTopic().creation();
         // Releases before 0.3.0 recorded neither a topic's predecessor nor expired producers.
         return creation == null

@@ -28,6 +28,8 @@ import io.runflat.replication.repair.RangeFetchScheduler;
 import io.runflat.replication.repair.RangeFetcher;
 import io.runflat.replication.repair.ReplicaReader;
 import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.transaction.Participant;
+import io.runflat.replication.transaction.TransactionChannel;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.EpochHistory;
 import io.runflat.storage.LogConfig;
@@ -36,6 +38,7 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
 import io.runflat.storage.RemoteHead;
 import io.runflat.storage.RemoteLog;
+import io.runflat.storage.TransactionHistory;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +50,7 @@ final class Replica implements Partition, PartitionLog.Listener {
     private final ReplicationReceivers receivers;
     private final ReplicationSenders senders;
     private final BatchForwarder forwarder;
+    private final TransactionChannel transactionChannel;
     private final RangeFetcher rangeFetcher;
     private final ReplicaReader reader;
     private final long openTimeNanos;
@@ -67,7 +71,8 @@ final class Replica implements Partition, PartitionLog.Listener {
             ReplicationSenders senders,
             RangeFetchScheduler repairs,
             PeerReadCache peerReads,
-            BatchForwarder forwarder) {
+            BatchForwarder forwarder,
+            TransactionChannel transactionChannel) {
         this.state = state;
         this.log = state.getLog();
         this.openTimeNanos = state.getShard().getLoop().getClock().getMonotonicNanos();
@@ -77,6 +82,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         this.rangeFetcher = new RangeFetcher(state, repairs);
         this.reader = new ReplicaReader(state, rangeFetcher, peerReads, repairs);
         this.forwarder = forwarder;
+        this.transactionChannel = transactionChannel;
         log.setListener(this);
         log.setExpiryListener(this::onRecordsExpired);
         applyConfig();
@@ -90,7 +96,8 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     AppendAdmission getAdmission() {
         if (admission == null) {
-            admission = new AppendAdmission(state, reader, forwarder, this::findLeader, this::isLeadershipExpected);
+            admission = new AppendAdmission(
+                    state, reader, forwarder, transactionChannel, this::findLeader, this::isLeadershipExpected);
         }
         return admission;
     }
@@ -196,7 +203,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         int leaderId = state.getInfo().leader();
         if (leaderId == state.getShard().getBrokerId()) {
             leader = new Leader(state, proposals, senders);
-            getAdmission().onElected();
+            getAdmission().onElected(leader);
             startTieredLeader();
         } else if (leaderId != PartitionInfo.NO_BROKER) {
             follower = new Follower(state, receivers, rangeFetcher::requestBackfill);
@@ -343,11 +350,12 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     @Override
     public ReadBounds getReadBounds() {
-        if (leader == null) {
-            return new ReadBounds(log.getStartOffset(), log.getCommittedOffset());
-        }
-        long highWatermark = leader.isEpochMarkerCommitted() ? log.getCommittedOffset() : UNKNOWN_OFFSET;
-        return new ReadBounds(leader.getCommittedLogStartOffset(), highWatermark);
+        long committedStartOffset = getCommittedLogStartOffset();
+        ReadBounds bounds = new ReadBounds(
+                leader == null ? log.getStartOffset() : committedStartOffset,
+                log.getCommittedOffset(),
+                ReadBounds.computeLastStableOffset(getStableOffset(), log.getStartOffset(), committedStartOffset));
+        return leader == null || leader.isEpochMarkerCommitted() ? bounds : bounds.removeHighWatermark();
     }
 
     @Override
@@ -435,6 +443,19 @@ final class Replica implements Partition, PartitionLog.Listener {
     @Override
     public EpochHistory getEpochHistory() {
         return log.getEpochHistory();
+    }
+
+    @Override
+    public TransactionHistory getTransactionHistory() {
+        return log.getTransactionHistory();
+    }
+
+    @Override
+    public void requestAbort(long producerId) {
+        Participant participant = getAdmission().findParticipant();
+        if (participant != null) {
+            participant.requestAbort(producerId);
+        }
     }
 
     @Override

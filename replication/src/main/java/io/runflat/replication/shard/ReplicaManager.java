@@ -21,6 +21,7 @@ import io.runflat.replication.status.BackfillTracker;
 import io.runflat.replication.status.BrokerStatus;
 import io.runflat.replication.status.StatusService;
 import io.runflat.replication.transaction.BrokerTransactionRouter;
+import io.runflat.replication.transaction.TransactionRequest;
 import io.runflat.replication.transaction.TransactionResponse;
 import io.runflat.replication.transaction.TransactionRouter;
 import io.runflat.storage.DataDirectory;
@@ -29,6 +30,7 @@ import io.runflat.transport.Transport;
 import io.runflat.transport.multiplex.Multiplexer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -61,8 +63,7 @@ public final class ReplicaManager implements Shards, MetadataListener {
                 .map(loop -> new ShardContext(brokerId, loop, leaderThrottle, followerThrottle, maxCatchUpBytes))
                 .toList();
         Multiplexer multiplexer = new Multiplexer(brokerId, transport, shardLoops);
-        this.transactionRouter = new BrokerTransactionRouter(
-                contexts, transport, (_, _, callback) -> callback.accept(TransactionResponse.RETRY));
+        this.transactionRouter = new BrokerTransactionRouter(contexts, transport, this::handleTransactionRequest);
         this.shards = IntStream.range(0, shardLoops.size())
                 .mapToObj(index -> {
                     ShardContext context = contexts.get(index);
@@ -70,7 +71,15 @@ public final class ReplicaManager implements Shards, MetadataListener {
                     ShardCompactor compactor =
                             new ShardCompactor(index, context.getLoop(), transport, compactionWorker, clusterClock);
                     return new ReplicaShard(
-                            index, shardLoops.size(), context, logs, transport, multiplexer, controller, compactor);
+                            index,
+                            shardLoops.size(),
+                            context,
+                            logs,
+                            transport,
+                            multiplexer,
+                            controller,
+                            compactor,
+                            transactionRouter.getChannel(index));
                 })
                 .toList();
         transactionRouter.registerServices(transport);
@@ -99,6 +108,11 @@ public final class ReplicaManager implements Shards, MetadataListener {
     /** The committed bytes of this broker's tiered leaders that are in no object. Thread-safe. */
     public long getUploadBacklogBytes() {
         return contexts.stream().mapToLong(ShardContext::getUploadBacklogBytes).sum();
+    }
+
+    private void handleTransactionRequest(
+            PartitionId target, TransactionRequest request, Consumer<TransactionResponse> callback) {
+        shards.get(target.getShardIndex(shards.size())).handleTransactionRequest(target, request, callback);
     }
 
     public TransactionRouter getTransactionRouter() {

@@ -40,6 +40,10 @@ import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.state.StepPacer;
 import io.runflat.replication.status.BackfillTracker;
+import io.runflat.replication.transaction.Participant;
+import io.runflat.replication.transaction.TransactionChannel;
+import io.runflat.replication.transaction.TransactionRequest;
+import io.runflat.replication.transaction.TransactionResponse;
 import io.runflat.storage.PartitionLog;
 import io.runflat.transport.Transport;
 import io.runflat.transport.multiplex.Multiplexer;
@@ -68,6 +72,7 @@ final class ReplicaShard implements Shard {
     private final PeerReadCache peerReads;
     private final BatchForwarder forwarder;
     private final ShardCompactor compactor;
+    private final TransactionChannel transactionChannel;
     private final ProposalBatcher proposals;
     private final ReplicationReceivers receivers;
     private final ReplicationSenders senders;
@@ -90,7 +95,9 @@ final class ReplicaShard implements Shard {
             Transport transport,
             Multiplexer multiplexer,
             ControllerChannel controller,
-            ShardCompactor compactor) {
+            ShardCompactor compactor,
+            TransactionChannel transactionChannel) {
+        this.transactionChannel = transactionChannel;
         this.compactor = compactor;
         this.index = index;
         this.shardCount = shardCount;
@@ -284,7 +291,8 @@ final class ReplicaShard implements Shard {
     private void openReplica(TopicInfo topic, PartitionId partitionId) {
         ReplicaState state = logs.openLog(topic, partitionId);
         if (state != null) {
-            Replica replica = new Replica(state, proposals, receivers, senders, repairs, peerReads, forwarder);
+            Replica replica = new Replica(
+                    state, proposals, receivers, senders, repairs, peerReads, forwarder, transactionChannel);
             replicas.put(partitionId, replica);
             compactor.updateReplica(state);
             replicaListeners.forEach(listener -> listener.accept(replica));
@@ -335,6 +343,18 @@ final class ReplicaShard implements Shard {
     private @Nullable AppendAdmission findAdmission(PartitionId partitionId) {
         Replica replica = replicas.get(partitionId);
         return replica == null ? null : replica.getAdmission();
+    }
+
+    /** See {@link io.runflat.replication.transaction.TransactionHandler}. */
+    void handleTransactionRequest(
+            PartitionId target, TransactionRequest request, Consumer<TransactionResponse> callback) {
+        AppendAdmission admission = findAdmission(target);
+        Participant participant = admission == null ? null : admission.findParticipant();
+        if (participant != null && request instanceof TransactionRequest.ApplyDecision decision) {
+            participant.applyDecision(decision, callback);
+        } else {
+            callback.accept(TransactionResponse.RETRY);
+        }
     }
 
     private @Nullable ReplicaState findState(PartitionId partitionId) {

@@ -3,8 +3,10 @@ package io.runflat.replication.transaction;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.ScheduledTask;
+import io.runflat.common.TransactionalProducerIds;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.transaction.TransactionMessages.Call;
 import io.runflat.replication.transaction.TransactionMessages.Reply;
@@ -54,6 +56,14 @@ public final class TransactionChannel {
                 exchange.onLeaderChanged();
             }
         }
+    }
+
+    /** Returns null if the metadata has no such partition of the offsets topic. */
+    @Nullable
+    PartitionId findCoordinator(long producerId) {
+        TopicInfo topic = shard.getImage().topicsByName().get(TopicInfo.OFFSETS_TOPIC_NAME);
+        int index = TransactionalProducerIds.getCoordinatorIndex(producerId);
+        return topic == null || index >= topic.partitions().size() ? null : new PartitionId(topic.id(), index);
     }
 
     void sendRequest(PartitionId target, TransactionRequest request, Consumer<TransactionResponse> callback) {

@@ -53,7 +53,7 @@ public sealed interface TransactionRequest {
      *
      * @param resultEpoch the producer's epoch after the transaction
      * @param number positive, and higher for each later decision about {@code producerId}
-     * @param coordinatorEpoch the sender's leader epoch. It is only shown to clients
+     * @param coordinatorEpoch the leader epoch of the sender's partition. A participant refuses an outdated one
      */
     @WireTag(2)
     record ApplyDecision(
