@@ -2,9 +2,13 @@ package io.runflat.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -63,6 +67,39 @@ class IsolatedBrokerTest {
                 client.callApi(new MetadataRequestData().setTopics(null), 13, MetadataResponseData.class);
 
         assertThat(response.topics().find("topic")).isNotNull();
+    }
+
+    @Test
+    void sendsARestartedKafkaJsConsumerToTheOtherBrokers() {
+        broker.createTopic("topic", 1);
+        broker.isolated = true;
+
+        MetadataResponseData response = client.callApi(createTopicRequest(), 6, MetadataResponseData.class);
+
+        assertThat(response.brokers())
+                .extracting(MetadataResponseBroker::nodeId)
+                .containsExactly(2, 3);
+        assertThat(response.topics()).isEmpty();
+    }
+
+    /** The KafkaJS admin client, a request for all topics, and a Java client of version 2.0. */
+    @ParameterizedTest
+    @CsvSource({"false, false, false", "true, true, false", "true, false, true"})
+    void omitsNoTopicForAClientThatWouldReportItAsMissing(
+            boolean allowsCreation, boolean selectsAllTopics, boolean sendsApiVersions) {
+        if (sendsApiVersions) {
+            client.callApi(new ApiVersionsRequestData(), 2, ApiVersionsResponseData.class);
+        }
+        broker.isolated = true;
+        MetadataRequestData request = createTopicRequest().setAllowAutoTopicCreation(allowsCreation);
+
+        client.sendRequest(selectsAllTopics ? request.setTopics(null) : request, 6);
+
+        assertThat(client.isClosedWithin(100)).isTrue();
+    }
+
+    private static MetadataRequestData createTopicRequest() {
+        return new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName("topic")));
     }
 
     @Test

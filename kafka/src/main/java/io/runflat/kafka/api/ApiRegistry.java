@@ -55,7 +55,7 @@ public final class ApiRegistry {
         Api api = new Api(key, (short) minVersion, (short) maxVersion, requiresAuthentication, (request, context) -> {
             Runnable step = () -> guardedHandler.handleRequest(requestType.cast(request), context);
             if (requiresAuthentication) {
-                metadataBarrier.admitRequest(key, context, step);
+                metadataBarrier.admitRequest(key, request, context, step);
             } else {
                 step.run();
             }

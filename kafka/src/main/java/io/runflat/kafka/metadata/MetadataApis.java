@@ -3,6 +3,7 @@ package io.runflat.kafka.metadata;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.MetadataBarrier;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.config.KafkaServerConfig;
@@ -66,6 +67,10 @@ public final class MetadataApis implements ApiFamily {
 
     private void handleMetadata(MetadataRequestData request, RequestContext context) {
         ClusterImage image = shards.getImage();
+        if (shards.isIsolated() && MetadataBarrier.requiresBrokerList(request, context)) {
+            sendOtherBrokers(image, context);
+            return;
+        }
         List<TopicReference> topics = listTopics(request);
         List<String> missingNames = topics.stream()
                 .filter(topic -> topic.findListedTopic(image) == null
@@ -103,6 +108,27 @@ public final class MetadataApis implements ApiFamily {
         } else {
             context.runOnWorker(() -> sendSharedResponse(shards.getImage(), key, request, context));
         }
+    }
+
+    /** Includes fenced brokers, since the image of an isolated broker is outdated. */
+    private void sendOtherBrokers(ClusterImage image, RequestContext context) {
+        List<BrokerAddress> others = BrokerAddress.listRegisteredBrokers(image, context.getListenerName()).stream()
+                .filter(broker -> broker.id() != config.brokerId())
+                .toList();
+        context.sendResponse(describeBrokers(others).setControllerId(selectController(others)));
+    }
+
+    private MetadataResponseData describeBrokers(List<BrokerAddress> brokers) {
+        MetadataResponseData response = new MetadataResponseData().setClusterId(config.clusterId());
+        for (BrokerAddress broker : brokers) {
+            response.brokers()
+                    .add(new MetadataResponseData.MetadataResponseBroker()
+                            .setNodeId(broker.id())
+                            .setHost(broker.host())
+                            .setPort(broker.port())
+                            .setRack(broker.rack()));
+        }
+        return response;
     }
 
     private void sendSharedResponse(
@@ -146,18 +172,12 @@ public final class MetadataApis implements ApiFamily {
             RequestContext context,
             Map<String, Errors> creationRejections) {
         List<BrokerAddress> brokers = BrokerAddress.listLiveBrokers(image, context.getListenerName());
-        MetadataResponseData response =
-                new MetadataResponseData().setClusterId(config.clusterId()).setControllerId(selectController(brokers));
         // After an empty list, librdkafka discards all brokers, the bootstrap servers included, and never reconnects.
-        for (BrokerAddress broker :
-                brokers.isEmpty() ? BrokerAddress.listRegisteredBrokers(image, context.getListenerName()) : brokers) {
-            response.brokers()
-                    .add(new MetadataResponseData.MetadataResponseBroker()
-                            .setNodeId(broker.id())
-                            .setHost(broker.host())
-                            .setPort(broker.port())
-                            .setRack(broker.rack()));
-        }
+        MetadataResponseData response = describeBrokers(
+                        brokers.isEmpty()
+                                ? BrokerAddress.listRegisteredBrokers(image, context.getListenerName())
+                                : brokers)
+                .setControllerId(selectController(brokers));
         Permissions permissions = context.getPermissions();
         TopicDescriber describer =
                 cache.internDescriber(context.getListenerName(), TopicDescriber.create(image, brokers));
