@@ -33,13 +33,13 @@ public final class ListOffsetsApi implements ApiFamily {
     private final ClientMemoryBudget lookupMemory;
 
     /** By shard index. Each map is owned by its shard. */
-    private final List<Map<DirectoryId, LookupQueue>> lookupQueues;
+    private final List<Map<LookupSource, LookupQueue>> lookupQueues;
 
     public ListOffsetsApi(Shards shards, ClientMemoryBudget lookupMemory) {
         this.shards = shards;
         this.lookupMemory = lookupMemory;
         this.lookupQueues = shards.getShards().stream()
-                .<Map<DirectoryId, LookupQueue>>map(_ -> new HashMap<>())
+                .<Map<LookupSource, LookupQueue>>map(_ -> new HashMap<>())
                 .toList();
     }
 
@@ -89,9 +89,14 @@ public final class ListOffsetsApi implements ApiFamily {
                         lookupQueues.get(shardIndex).values().forEach(queue -> queue.removeCompleteCalls(connection)));
     }
 
+    /** A stalled disk or object store occupies only the turns of the partitions that may need it. */
+    private record LookupSource(DirectoryId directoryId, boolean hasRemoteOffsets) {}
+
     private LookupQueue getQueue(Partition leader, EventLoop loop) {
+        LookupSource source =
+                new LookupSource(leader.getDirectoryId(), leader.getLocalStartOffset() > leader.getLogStartOffset());
         return lookupQueues
                 .get(leader.getId().getShardIndex(lookupQueues.size()))
-                .computeIfAbsent(leader.getDirectoryId(), _ -> new LookupQueue(loop, lookupMemory));
+                .computeIfAbsent(source, _ -> new LookupQueue(loop, lookupMemory));
     }
 }
