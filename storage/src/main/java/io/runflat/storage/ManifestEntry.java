@@ -26,7 +26,7 @@ public record ManifestEntry(
     public static final int SIZE = 80;
 
     /** Bounds what a reader allocates. */
-    public static final int MAX_FOOTER_BYTES = 16 << 20;
+    public static final int MAX_FOOTER_BYTES = 64 << 20;
 
     public static ManifestEntry readFrom(ByteBuf input) {
         checkFormat(input.isReadable(SIZE), "Manifest entry is truncated: readableBytes=%s", input.readableBytes());

@@ -1,7 +1,6 @@
 package io.runflat.storage;
 
 import io.runflat.common.BatchSink;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -23,12 +22,6 @@ public interface RemoteLog {
     /** Returns the lost range for which {@link #read} has just returned {@link ReadStatus#LOST}, or null. */
     @Nullable
     LostRange findLostRange(RemoteHead head, long offset);
-
-    /**
-     * Returns the aborted transactions that overlap the batches that {@link #read} has just passed from {@code offset}
-     * to {@code endOffset}. One read never passes batches of two objects.
-     */
-    List<RemoteUpload.AbortedTransaction> listAbortedTransactions(RemoteHead head, long offset, long endOffset);
 
     /**
      * Like {@link LogRanges#readRange} with {@link RangeEncoding#BATCHES}, without read-ahead. The result is

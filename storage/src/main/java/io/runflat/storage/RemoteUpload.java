@@ -9,21 +9,13 @@ import java.util.function.Consumer;
  * it has reported its head or is aborted.
  */
 public interface RemoteUpload {
-    /** @param endOffset follows the control batch that aborted the transaction */
-    record AbortedTransaction(long producerId, long firstOffset, long endOffset) {}
-
     /**
      * What the footer stores besides the index and the manifest.
      *
      * @param markers those of the epochs that overlap the object, as {@link PartitionLog#listEpochMarkers} returns them
-     * @param abortedTransactions all that overlap the object
      * @param commitTimeMs an upper bound of the cluster time at which the last batch was committed
      */
-    record Summary(
-            List<EpochMarker> markers,
-            List<AbortedTransaction> abortedTransactions,
-            long commitTimeMs,
-            long logStartOffset) {}
+    record Summary(List<EpochMarker> markers, long commitTimeMs, long logStartOffset) {}
 
     /** The offset after the data that has been appended. */
     long getEndOffset();

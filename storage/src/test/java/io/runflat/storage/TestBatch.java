@@ -10,7 +10,7 @@ import java.util.SplittableRandom;
  * A batch whose payload is determined by its fields. The payload is random, unless the batch is
  * {@link #isCompressible}.
  */
-record TestBatch(
+public record TestBatch(
         int epoch,
         long baseOffset,
         int recordCount,
@@ -29,11 +29,11 @@ record TestBatch(
         return sizeBytes % 8 == COMPRESSIBLE_REMAINDER;
     }
 
-    long getEndOffset() {
+    public long getEndOffset() {
         return baseOffset + recordCount;
     }
 
-    ByteBuf encodeBatch() {
+    public ByteBuf encodeBatch() {
         byte[] bytes = new byte[sizeBytes];
         new SplittableRandom(baseOffset * 31 + epoch + timestampMs).nextBytes(bytes);
         for (int index = 0; isCompressible() && index < bytes.length; index++) {
@@ -51,7 +51,7 @@ record TestBatch(
         return buffer;
     }
 
-    byte[] toBytes() {
+    public byte[] toBytes() {
         return ByteBufUtil.getBytes(encodeBatch());
     }
 

@@ -39,6 +39,11 @@ public final class ObjectStoreException extends IOException {
         throw new IllegalStateException("An object store request failed with an unexpected exception", failure);
     }
 
+    /** Whether the store has responded, with something other than the object. */
+    public boolean isDamage() {
+        return reason == Reason.NOT_FOUND || reason == Reason.CORRUPT;
+    }
+
     public Reason getReason() {
         return reason;
     }

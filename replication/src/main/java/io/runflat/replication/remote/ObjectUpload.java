@@ -136,10 +136,7 @@ final class ObjectUpload {
             return;
         }
         RemoteUpload.Summary summary = new RemoteUpload.Summary(
-                log.listEpochMarkers(new OffsetRange(range.startOffset(), endOffset)),
-                List.of(),
-                commitTimeMs,
-                logStartOffset);
+                log.listEpochMarkers(new OffsetRange(range.startOffset(), endOffset)), commitTimeMs, logStartOffset);
         target.commitUpload(
                 summary,
                 head -> callback.accept(new RemoteHead(

@@ -7,8 +7,8 @@ import io.runflat.storage.file.BlockCompressor;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Collects consecutive batches of one leader epoch for one compressed block. Owned by the background loop. */
-final class BlockBuilder {
+/** Collects consecutive batches of one leader epoch for one compressed block. Owned by one thread. */
+public final class BlockBuilder {
     private final int targetBytes;
     private ByteBuffer batches = ByteBuffer.allocate(0);
     private ByteBuffer payload = ByteBuffer.allocate(0);
@@ -17,17 +17,17 @@ final class BlockBuilder {
     private long maxTimestampMs;
 
     /** A block exceeds {@code targetBytes} only if it has one batch. */
-    BlockBuilder(int targetBytes) {
+    public BlockBuilder(int targetBytes) {
         this.targetBytes = Math.min(targetBytes, BlockHeader.MAX_BATCH_BYTES);
         clearBatches();
     }
 
-    void clearBatches() {
+    public void clearBatches() {
         batches.clear();
         maxTimestampMs = Long.MIN_VALUE;
     }
 
-    boolean canAddBatch(ByteBuf buffer, int index) {
+    public boolean canAddBatch(ByteBuf buffer, int index) {
         int sizeBytes = RecordBatches.getSize(buffer, index);
         return batches.position() == 0
                 ? sizeBytes <= BlockHeader.MAX_BATCH_BYTES
@@ -36,7 +36,7 @@ final class BlockBuilder {
     }
 
     /** Adds the batch at {@code index} of {@code view}. */
-    void addBatch(ByteBuffer view, int index, int sizeBytes) {
+    public void addBatch(ByteBuffer view, int index, int sizeBytes) {
         if (batches.position() == 0 && batches.capacity() < Math.max(sizeBytes, targetBytes)) {
             int capacity =
                     Math.clamp(2L * batches.capacity(), Math.max(sizeBytes, targetBytes), BlockHeader.MAX_BATCH_BYTES);
@@ -49,13 +49,12 @@ final class BlockBuilder {
         maxTimestampMs = Math.max(maxTimestampMs, RecordBatches.getMaxTimestamp(batchView, lastIndex));
     }
 
-    ByteBuf getBatches() {
+    public ByteBuf getBatches() {
         return batchView.slice(0, batches.position());
     }
 
     /** Returns null if the batches should be stored plain. */
-    @Nullable
-    BlockHeader compressBatches() {
+    public @Nullable BlockHeader compressBatches() {
         int payloadBytes = BlockCompressor.compressBlock(
                 BlockCompressor.Level.SMALL, batches.slice(0, batches.position()), payload.clear());
         if (payloadBytes == BlockCompressor.NOT_COMPRESSED) {
@@ -72,7 +71,7 @@ final class BlockBuilder {
     }
 
     /** The result of the last {@link #compressBatches}. */
-    ByteBuffer getPayload() {
+    public ByteBuffer getPayload() {
         return payload.slice();
     }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param batchBytes the size of the batches
  * @param payloadBytes the size of the frame, which follows the header
  */
-record BlockHeader(
+public record BlockHeader(
         long baseOffset,
         long endOffset,
         long maxTimestampMs,
@@ -24,7 +24,7 @@ record BlockHeader(
         int batchBytes,
         int payloadBytes,
         int payloadChecksum) {
-    static final int SIZE = 45;
+    public static final int SIZE = 45;
 
     /** No batch starts with this byte, because its base offset is not negative. */
     static final byte TAG = (byte) 0xFD;
@@ -35,7 +35,7 @@ record BlockHeader(
     private static final int CHECKSUM_INDEX = SIZE - Integer.BYTES;
 
     /** Returns null unless an intact header starts at {@code index} and ends by {@code endIndex}. */
-    static @Nullable BlockHeader decodeHeader(ByteBuf buffer, int index, int endIndex) {
+    public static @Nullable BlockHeader decodeHeader(ByteBuf buffer, int index, int endIndex) {
         if (endIndex - index < SIZE || buffer.getByte(index) != TAG) {
             return null;
         }
@@ -60,7 +60,7 @@ record BlockHeader(
         return Checksums.computeChecksum(0, payload, payload.position(), payload.remaining());
     }
 
-    ByteBuffer encodeHeader() {
+    public ByteBuffer encodeHeader() {
         ByteBuffer output = ByteBuffer.allocate(SIZE).put(TAG);
         output.putLong(baseOffset).putLong(endOffset).putLong(maxTimestampMs);
         output.putInt(leaderEpoch).putInt(batchBytes).putInt(payloadBytes).putInt(payloadChecksum);
@@ -69,7 +69,7 @@ record BlockHeader(
     }
 
     /** The size of the header and the payload. */
-    int getStoredBytes() {
+    public int getStoredBytes() {
         return SIZE + payloadBytes;
     }
 
@@ -82,12 +82,15 @@ record BlockHeader(
         int epoch = epochs.findEpochOfOffset(Math.min(endOffset, limitOffset) - 1);
         return getStoredBytes() <= endIndex - index
                 && (epoch < 0 || epoch == leaderEpoch)
-                && payloadChecksum == computePayloadChecksum(buffer.nioBuffer(index + SIZE, payloadBytes));
+                && hasIntactPayload(buffer, index);
+    }
+
+    public boolean hasIntactPayload(ByteBuf buffer, int index) {
+        return payloadChecksum == computePayloadChecksum(buffer.nioBuffer(index + SIZE, payloadBytes));
     }
 
     /** Decompresses the block at {@code index} of a direct buffer. Returns null unless all of its batches are valid. */
-    @Nullable
-    ByteBuf decompressBatches(ByteBuf buffer, int index, ByteBuffer target) {
+    public @Nullable ByteBuf decompressBatches(ByteBuf buffer, int index, ByteBuffer target) {
         if (!BlockCompressor.decompressBlock(buffer.nioBuffer(index + SIZE, payloadBytes), target)) {
             return null;
         }

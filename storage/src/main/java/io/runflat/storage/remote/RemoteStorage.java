@@ -1,0 +1,80 @@
+package io.runflat.storage.remote;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.runflat.common.Clock;
+import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
+import io.runflat.common.store.ObjectStore;
+import io.runflat.storage.RemoteLog;
+import io.runflat.storage.RemoteLogStore;
+import io.runflat.storage.segment.BlockBuilder;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+
+/** What the shards of a broker share to use its object store. Thread-safe. */
+public final class RemoteStorage {
+    final RemoteConfig config;
+    final StoreClient client;
+    final Executor workers;
+    final ByteBufAllocator allocator;
+    final MemoryPool readMemory;
+    final MemoryPool uploadMemory;
+    final FooterCache footers;
+    final ThreadLocal<BlockBuilder> blockBuilders;
+
+    /** The logs with cached chunks, which get equal shares of {@link #readMemory} for their read-ahead. */
+    final AtomicInteger readingLogCount = new AtomicInteger();
+
+    private final SplittableRandom random;
+
+    /** @param workers encode and decode objects */
+    public RemoteStorage(
+            ObjectStore store,
+            RemoteConfig config,
+            Executor workers,
+            ByteBufAllocator allocator,
+            Clock clock,
+            RandomGenerator random) {
+        this.config = config;
+        this.client = new StoreClient(store, clock);
+        this.workers = workers;
+        this.allocator = allocator;
+        this.readMemory = new MemoryPool(config.readMemoryBytes());
+        this.uploadMemory = new MemoryPool(config.uploadMemoryBytes());
+        this.footers = new FooterCache(config.footerCacheBytes());
+        this.blockBuilders = ThreadLocal.withInitial(() -> new BlockBuilder(config.blockBytes()));
+        this.random = new SplittableRandom(random.nextLong());
+    }
+
+    public RemoteLogStore createShard(EventLoop loop) {
+        return new RemoteLogStore() {
+            @Override
+            public RemoteLog openLog(PartitionId partitionId, Runnable readListener) {
+                return new ObjectLog(new ObjectReader(RemoteStorage.this, loop, partitionId), readListener);
+            }
+
+            @Override
+            public boolean isAvailable() {
+                return client.isAvailable();
+            }
+        };
+    }
+
+    public synchronized long generateId() {
+        return random.nextLong();
+    }
+
+    public StoreClient getClient() {
+        return client;
+    }
+
+    public long getReadMemoryBytes() {
+        return readMemory.getUsedBytes();
+    }
+
+    public long getUploadMemoryBytes() {
+        return uploadMemory.getUsedBytes();
+    }
+}

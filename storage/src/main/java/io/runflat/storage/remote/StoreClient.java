@@ -1,0 +1,228 @@
+package io.runflat.storage.remote;
+
+import io.runflat.common.Clock;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
+import io.runflat.common.store.ObjectStore;
+import io.runflat.common.store.ObjectStoreException;
+import io.runflat.storage.ObjectKey;
+import java.nio.ByteBuffer;
+import java.util.EnumMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Sends a broker's requests to the object store, under the prefix of its cluster. Counts and logs their outcomes.
+ * Thread-safe.
+ */
+public final class StoreClient {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreClient.class);
+    private static final long LOG_INTERVAL_MS = 10_000;
+
+    public enum Operation {
+        PUT,
+        GET,
+        LIST,
+        DELETE
+    }
+
+    private record Cluster(String prefix, @Nullable Long storeId) {}
+
+    private final ObjectStore store;
+    private final Clock clock;
+    private final AtomicLongArray requestCounts = new AtomicLongArray(Operation.values().length);
+    private final AtomicLongArray failureCounts = new AtomicLongArray(Operation.values().length);
+    private final AtomicLongArray byteCounts = new AtomicLongArray(Operation.values().length);
+    private final AtomicLong damageCount = new AtomicLong();
+    private final Map<ObjectStoreException.Reason, Long> logTimesMs = new EnumMap<>(ObjectStoreException.Reason.class);
+    private volatile @Nullable Cluster cluster;
+    private volatile boolean reachable = true;
+    private volatile boolean identityMatches = true;
+
+    StoreClient(ObjectStore store, Clock clock) {
+        this.store = store;
+        this.clock = clock;
+    }
+
+    /** Requests fail until this is called. {@code storeId} is null while the metadata has none. */
+    public void setCluster(String clusterId, long formationId, @Nullable Long storeId) {
+        String name = clusterId.replaceAll("[^A-Za-z0-9_-]", "_");
+        cluster = new Cluster(name + "/" + HexFormat.of().toHexDigits(formationId) + "/", storeId);
+    }
+
+    public static String formatTopicPrefix(TopicId topicId) {
+        return topicId + "/";
+    }
+
+    public static String formatDataPrefix(PartitionId partitionId) {
+        return formatTopicPrefix(partitionId.topicId()) + partitionId.index() + "/data/";
+    }
+
+    static String formatKey(PartitionId partitionId, ObjectKey key) {
+        return formatDataPrefix(partitionId) + key.formatName();
+    }
+
+    public static String formatIdentityKey(long storeId) {
+        return "identity/" + HexFormat.of().toHexDigits(storeId);
+    }
+
+    /** Continues on {@code loop}, where an unexpected exception ends the process. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public static <T> void continueOnLoop(
+            CompletableFuture<T> future,
+            EventLoop loop,
+            Consumer<T> onSuccess,
+            Consumer<ObjectStoreException> onFailure) {
+        future.whenComplete((value, failure) -> loop.execute(() -> {
+            if (failure == null) {
+                onSuccess.accept(value);
+            } else {
+                onFailure.accept(ObjectStoreException.unwrapFailure(failure));
+            }
+        }));
+    }
+
+    /** Fails unless the store has the identity object that the metadata names. */
+    public CompletableFuture<Void> verifyIdentity() {
+        Cluster current = cluster;
+        if (current == null || current.storeId() == null) {
+            return createUnknownClusterFailure();
+        }
+        String key = formatIdentityKey(current.storeId());
+        return readMarker(key).handle((_, failure) -> {
+            ObjectStoreException exception = failure == null ? null : ObjectStoreException.unwrapFailure(failure);
+            if (exception == null) {
+                identityMatches = true;
+                return null;
+            }
+            if (exception.getReason() == ObjectStoreException.Reason.NOT_FOUND) {
+                identityMatches = false;
+                exception = new ObjectStoreException(
+                        ObjectStoreException.Reason.MISCONFIGURED,
+                        "remote.storage.url does not name the store of the other brokers: it lacks " + current.prefix()
+                                + key + ". This broker uploads and deletes nothing");
+                logFailure(exception.getReason(), exception.getMessage());
+            }
+            throw new CompletionException(exception);
+        });
+    }
+
+    /** Stores an object whose existence is its only content, and reads it back. */
+    public CompletableFuture<Void> putMarker(String key) {
+        return putObject(key, ByteBuffer.wrap(new byte[] {'\n'})).thenCompose(_ -> readMarker(key));
+    }
+
+    private CompletableFuture<Void> readMarker(String key) {
+        return readRange(key, 0, ByteBuffer.allocate(1), ObjectStore.Priority.BACKGROUND);
+    }
+
+    CompletableFuture<Void> putObject(String key, ByteBuffer data) {
+        return sendRequest(Operation.PUT, data.remaining(), prefix -> store.putObject(prefix + key, data));
+    }
+
+    CompletableFuture<Void> readRange(String key, long position, ByteBuffer target, ObjectStore.Priority priority) {
+        return sendRequest(
+                Operation.GET, target.remaining(), prefix -> store.readRange(prefix + key, position, target, priority));
+    }
+
+    /** See {@link ObjectStore#listKeys}. */
+    public CompletableFuture<List<String>> listKeys(String keyPrefix, String startAfterKey) {
+        return sendRequest(
+                Operation.LIST,
+                0,
+                prefix -> store.listKeys(prefix + keyPrefix, prefix + startAfterKey)
+                        .thenApply(keys -> keys.stream()
+                                .map(key -> key.substring(prefix.length()))
+                                .toList()));
+    }
+
+    public CompletableFuture<Void> deleteObjects(List<String> keys) {
+        return sendRequest(
+                Operation.DELETE,
+                0,
+                prefix -> store.deleteObjects(
+                        keys.stream().map(key -> prefix + key).toList()));
+    }
+
+    private <T> CompletableFuture<T> sendRequest(
+            Operation operation, long sizeBytes, Function<String, CompletableFuture<T>> request) {
+        Cluster current = cluster;
+        if (current == null) {
+            return createUnknownClusterFailure();
+        }
+        requestCounts.incrementAndGet(operation.ordinal());
+        return request.apply(current.prefix()).whenComplete((_, failure) -> {
+            if (failure == null) {
+                byteCounts.addAndGet(operation.ordinal(), sizeBytes);
+                reachable = true;
+                return;
+            }
+            failureCounts.incrementAndGet(operation.ordinal());
+            ObjectStoreException exception = ObjectStoreException.unwrapFailure(failure);
+            if (!exception.isDamage()) {
+                reachable = false;
+                logFailure(
+                        exception.getReason(),
+                        "A " + operation + " request to the object store failed: " + exception.getMessage());
+            }
+        });
+    }
+
+    private static <T> CompletableFuture<T> createUnknownClusterFailure() {
+        return CompletableFuture.failedFuture(new ObjectStoreException(
+                ObjectStoreException.Reason.UNAVAILABLE, "The metadata names no object store yet"));
+    }
+
+    /** For an object that a manifest lists and that the log start has not passed. */
+    public void reportDamage(String key, ObjectStoreException exception) {
+        CodeProbes.recordHit("storage.remote_object_damaged");
+        damageCount.incrementAndGet();
+        logFailure(
+                exception.getReason(),
+                "Object " + key + " is missing or corrupt, and is not served: " + exception.getMessage());
+    }
+
+    private synchronized void logFailure(ObjectStoreException.Reason reason, @Nullable String message) {
+        long nowMs = clock.getMonotonicMs();
+        Long lastTimeMs = logTimesMs.get(reason);
+        if (lastTimeMs == null || nowMs - lastTimeMs >= LOG_INTERVAL_MS) {
+            logTimesMs.put(reason, nowMs);
+            LOG.atLevel(reason == ObjectStoreException.Reason.UNAVAILABLE ? Level.WARN : Level.ERROR)
+                    .log("{}", message);
+        }
+    }
+
+    /** Whether the latest request got a valid response, and the store is the cluster's. */
+    public boolean isAvailable() {
+        return reachable && identityMatches;
+    }
+
+    public long getRequestCount(Operation operation) {
+        return requestCounts.get(operation.ordinal());
+    }
+
+    public long getFailureCount(Operation operation) {
+        return failureCounts.get(operation.ordinal());
+    }
+
+    public long getByteCount(Operation operation) {
+        return byteCounts.get(operation.ordinal());
+    }
+
+    public long getDamageCount() {
+        return damageCount.get();
+    }
+}
