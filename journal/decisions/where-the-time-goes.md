@@ -1,0 +1,87 @@
+# Where the time goes on 60 brokers
+
+## Question
+
+One machine cannot show the main job: its brokers have 16 client connections instead of 120, and loopback costs no time. The last run at full size was of 0.2.0.
+So, before choosing what to speed up: on 60 brokers at 1.5 M messages/s, how far is a record's latency from a bare relay's, which stage has the difference, and which machines are last?
+
+## Method
+
+Commit `51f54824` ran on 60 brokers of 4 cores in three racks, with 3 controllers and 30 load machines of 8 cores. They are virtual machines on shared hosts, and their traffic passes through tunnels that use their own cores.
+The load was the main job: 1.5 M keyed messages/s on 6,000 partitions, 60 idempotent producers with `linger.ms=10`, three groups, three stalls of 2 s on one disk, and a cold replay with fetches of 64 KiB.
+The backlog was 90 GiB instead of 200 GB, and the measured period 36 s. **It is one run.** `tools/sample-host` read each machine's scheduler, device and broker counters, and `tools/summarize-hosts` ranked them.
+One broker's sample could not be retrieved. It was the one with the stalls.
+
+All 184 M records were acknowledged, and no check failed; the logs were not read back. In the measured period, 98.6% of the offered rate was acknowledged.
+
+## The table
+
+Times are in ms. *Half*, *90%* and *last* rank the machines by the figure in that cell. The stages' figures are interpolated from histogram buckets.
+
+| | Typical request: half | 90% | Last | Slowest 1%: half | 90% | Last |
+|---|---|---|---|---|---|---|
+| **Limit on idle machines**, counted | 10 | | | 15 | | |
+| **Limit on these machines**: a bare relay, without linger or replay | 37 | 48 | 204 | 8,900 | 9,600 | 9,800 |
+| **End to end** | 208 | 229 | 248 | 18,700 | 29,900 | 41,400 |
+| The same in the second before the replay, pooled | 123 | | | 688 | | |
+| Until acknowledged | 139 | 149 | 155 | 9,100 | 23,600 | 38,500 |
+| 1. The generator sends | 0.2 | 0.2 | 0.2 | 6 | 10 | 11 |
+| 2. Producer and network, both ways: the remainder | About 70 | | | | | |
+| 3. The leader appends | 2.7 | 4.4 | 17 | 45 | 78 | 216 |
+| 4. It commits | 63 | 86 | 341 | 234 | 407 | 9,400 |
+| of which waiting to send | 2.8 | 3.0 | 3.2 | 31 | 50 | Over 10,000 |
+| the round trip to a follower | 53 | 77 | 229 | 245 | 797 | 2,400 |
+| a WAL write, within that trip | 4.8 | 9.4 | 24 | 46 | 158 | 509 |
+| 5. It writes the acknowledgment | 2.4 | 3.9 | 14 | 60 | 128 | 5,900 |
+| 6. The record waits for a Fetch | 36 | 59 | 136 | 230 | 365 | 500 |
+| 7. The leader writes the response | 0.9 | 1.8 | 2.8 | 25 | 44 | 84 |
+
+The counted limit is the linger, 5 ms on average and 10 at most, two round trips of 2 ms and one sync of 1 ms. The relay forwards each frame to two followers, waits for one, and returns three copies on the sender's connection.
+It has no disk and no protocol. It ran for 17 s, three minutes before the main job. At half of the rate, its figures were 23 and 4,400 ms.
+
+| Cores | Brokers: half | 90% | Load machines: half | The relay's brokers: half |
+|---|---|---|---|---|
+| Computing in the JVM, with its system calls | 1.37 | 1.44 | 4.03 | 0.76 |
+| of which shards; disk threads; control | 0.90; 0.35; 0.06 | | | |
+| Sending and receiving in the tunnels' two processes | 1.18 | 1.24 | 1.62 | 1.01 |
+| Other kernel work, mostly for the tunnels: the remainder | 0.2 | | 0.7 | 0.2 |
+| Taken by the host | 0.25 | 0.64 | 0.08 | 0.17 |
+| Idle while waiting for the disk, which was 40% busy | 0.16 | 0.22 | | |
+| Idle | 0.78 | 1.01 | 1.45 | 1.76 |
+| Threads waiting for a core, on average: JVM; tunnels | 1.8; 2.7 | 2.2; 3.0 | 2.6; 3.7 | |
+| MB/s sent; received | 188; 81 | 227; 95 | 53; 251 | 128 sent |
+| Packets sent per second | 10,900 | 13,000 | 11,100 | 5,900 |
+
+**A typical record spends about 15 of its 208 ms inside brokers.** The rest is queueing in the network and the clients. Shards wait for a core almost as long as they run.
+
+## Why the last were last
+
+- **Slower machines.** The two brokers whose commits had a p99 of seconds each lost 0.72 cores to the host, and sent less than the median broker. They led 106 and 107 partitions, like most.
+- **Demotion is all or nothing.** Three other brokers led one partition each and were nearly idle, while some led 138. Slow brokers beyond that number keep their whole load.
+- **A queue of seconds needs only a slow round trip.** The busiest partition of a topic gets 4 MB/s, and a producer has five batches of 128 KiB in flight for it. Above about 300 ms per acknowledgment, its two producers fall behind.
+- **The replay did not yield.** It ran at 2.96 GB/s in total while the typical latency rose from 123 to 215 ms. The background budget allows half of the baseline delay, and the baseline was already that of an overload.
+  Brokers read 86 MB/s from disk to serve 49.
+
+## Other runs on these machines
+
+Each had one producer per load machine, no replay, and 20 to 36 s. Figures are those of the median load machine.
+
+| Messages/s | Cores that the host took from the median broker | p50 | p99 | Round trip to a follower, p50 | JVM cores |
+|---|---|---|---|---|---|
+| 1,500,000; a producer's thread was 88% busy | 0.44 | 143 | 23,700 | 38 | 1.29 |
+| 750,000 | 0.69 | 84 | 1,150 | 29 | 1.21 |
+| 750,000, minutes later | 0.3 | 57 | 356 | 22 | |
+
+Half of the load saves only 6% of the JVM's time and 8% of the packets. Clients send their next request when the last one returns, so requests fill whatever the machines can carry. An idle broker sent 720 packets per second, mostly probes.
+
+**Wrong guess: TCP's congestion control.** The machines use BBR, which paces a connection by its average rate. In the last run, every second machine used CUBIC. The median round trip was 21.7 against 22.7 ms, and the
+sampled BBR sockets had pacing rates a hundred times their traffic.
+
+## What stands in the way
+
+On these machines the relay itself misses 50 ms by two orders of magnitude, so no broker can meet the goal on them. The typical request takes 3.3 times as long as the relay's without the replay, and 5.6 times with it.
+In order of the measured effect:
+
+1. Leaderships must follow what a machine can carry, in steps, instead of all or none.
+2. A replay must yield to a network that the tail already saturates.
+3. Each broker has too much to do: 55 µs of JVM time and 0.44 packets per message, against the relay's 30 µs and 0.23.
