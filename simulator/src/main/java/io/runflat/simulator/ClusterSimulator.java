@@ -1,5 +1,8 @@
 package io.runflat.simulator;
 
+import io.runflat.simulator.workload.LossyLogReader;
+import io.runflat.simulator.cluster.SimulatedTier;
+import io.runflat.simulator.check.TieringChecker;
 import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.simulator.check.ConvergenceChecker;
@@ -62,18 +65,21 @@ public final class ClusterSimulator {
     private final HistoryChecker history;
     private final ConvergenceChecker convergence;
     private final SimulatedFaultInjector faults;
+    private final @Nullable TieringChecker tiering;
     private final List<SimulatedClient> clients = new ArrayList<>();
 
-    private ClusterSimulator(SimulationScheduler scheduler, @Nullable Scenario scenario) {
+    private ClusterSimulator(SimulationScheduler scheduler, @Nullable Scenario scenario, boolean isTiered) {
         this.scheduler = scheduler;
         SimulationConfig config = SimulationConfig.drawConfig(scheduler.createRandom(), scenario);
         LOG.info("{}", config);
-        this.cluster = new SimulatedCluster(scheduler, config);
+        this.cluster = new SimulatedCluster(scheduler, config, isTiered);
         this.history = new HistoryChecker(scheduler::getNowMs);
         if (config.scenario() == Scenario.PRODUCER_EXPIRY) {
             history.permitProducerExpiry();
         }
         this.convergence = new ConvergenceChecker(cluster, history);
+        SimulatedTier tier = cluster.findTier();
+        this.tiering = tier == null ? null : new TieringChecker(cluster, tier, history);
         List<String> topicNames = IntStream.range(0, config.topicCount())
                 .mapToObj(index -> "topic" + index)
                 .toList();
@@ -84,6 +90,9 @@ public final class ClusterSimulator {
         clients.add(admin);
         if (losesRecords()) {
             topicNames.forEach(name -> clients.add(new LossyLogClient(cluster, history, name)));
+            if (isTiered) {
+                topicNames.forEach(name -> clients.add(new LossyLogReader(cluster, name)));
+            }
         } else {
             topicNames.forEach(this::addTopicClients);
         }
@@ -106,9 +115,14 @@ public final class ClusterSimulator {
      * @param traceSink receives each log line, unless it is null
      */
     public static Result runSeed(long seed, @Nullable Scenario scenario, @Nullable Consumer<String> traceSink) {
+        return runSeed(seed, scenario, false, traceSink);
+    }
+
+    /** @param isTiered whether the cluster has an object store, which has faults, and the workload's topics use it */
+    public static Result runSeed(long seed, @Nullable Scenario scenario, boolean isTiered, @Nullable Consumer<String> traceSink) {
         SimulationScheduler scheduler = new SimulationScheduler(seed);
         try (SimulationTrace _ = SimulationTrace.open(scheduler, traceSink)) {
-            ClusterSimulator simulator = new ClusterSimulator(scheduler, scenario);
+            ClusterSimulator simulator = new ClusterSimulator(scheduler, scenario, isTiered);
             Throwable failure = null;
             try {
                 simulator.runPhases();
@@ -154,11 +168,17 @@ public final class ClusterSimulator {
                         topic.id(), topic.name(), topic.partitions().size())));
         MinInsyncChecker minInsyncChecker = new MinInsyncChecker(cluster, history);
         minInsyncChecker.sampleLeaders();
+        if (tiering != null) {
+            tiering.checkPeriodically();
+        }
         cluster.addImageListener(new MetadataChecker(replicaChecker, cluster::getAcceptedLossVersion)::checkImage);
         for (SimulatedBroker broker : cluster.getBrokers()) {
             broker.setReplicaListener(partition -> {
                 replicaChecker.observeReplica(broker, partition);
                 minInsyncChecker.observeReplica(partition);
+                if (tiering != null) {
+                    tiering.observeReplica(broker, partition);
+                }
             });
             for (SimulatedDisk disk : broker.getDisks()) {
                 broker.addNodeListener(new DiskChecker(disk));
@@ -184,6 +204,9 @@ public final class ClusterSimulator {
         waitForProgress("recovery", this::findRecoveryProblems);
         history.checkCompleteHistory(cluster.getConfig().scenario().keepsRetryOrder());
         waitForProgress("retention", new RetentionChecker(cluster, history)::findDueDeletions);
+        if (tiering != null) {
+            waitForProgress("tiering", tiering::findDueWork);
+        }
 
         cluster.getBrokers().forEach(broker -> broker.shutDownGracefully(NO_RESTART_MS));
         waitForProgress(

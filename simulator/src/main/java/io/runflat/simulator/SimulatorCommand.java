@@ -42,6 +42,9 @@ public final class SimulatorCommand implements Callable<Integer> {
             description = "Also fail if the seeds miss a rare branch that so many must reach.")
     private boolean checkingProbes;
 
+    @Option(names = "--tiered", description = "Add an object store with faults, and tier the workload's topics.")
+    private boolean tiered;
+
     @Option(names = "--trace", description = "Print the log of all nodes, clients and faults. Needs --count 1.")
     private boolean tracing;
 
@@ -65,7 +68,7 @@ public final class SimulatorCommand implements Callable<Integer> {
         try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
             List<Future<Result>> runs = LongStream.range(firstSeed, firstSeed + seedCount)
                     .mapToObj(seed -> executor.submit(
-                            () -> ClusterSimulator.runSeed(seed, scenario, tracing ? output::println : null)))
+                            () -> ClusterSimulator.runSeed(seed, scenario, tiered, tracing ? output::println : null)))
                     .toList();
             for (Future<Result> run : runs) {
                 Result result = run.get();

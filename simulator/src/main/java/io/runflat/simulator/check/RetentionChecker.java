@@ -19,7 +19,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 /** Lists the deletions that are due in a healthy cluster without writes. {@link DeletionChecker} rejects the others. */
 public final class RetentionChecker {
     /** A longer {@code retention.ms} does not end within a run. */
-    private static final long MAX_RETENTION_MS = 10_000;
+    static final long MAX_RETENTION_MS = 10_000;
 
     /** The size of a compacted range until it is read to its end. It exceeds every {@code retention.bytes} of a run. */
     private static final long UNMEASURED_BYTES = Integer.MAX_VALUE;

@@ -1,5 +1,6 @@
 package io.runflat.simulator.cluster;
 
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
@@ -168,6 +169,19 @@ public final class SimulatedBroker extends SimulatedMachine {
                         .filter(disk -> findLog(disk, partitionId) != null)
                         .anyMatch(disk -> disk.hasSeenIoError()
                                 || (!scrubbed && (disk.isDamaged() || disk.mayHaveBadBlock(partitionId))));
+    }
+
+    /** A replica that has missed a deletion may also find its objects collected. */
+    public boolean mayFailRemoteRead(Partition partition, long offset) {
+        SimulatedTier tier = cluster.findTier();
+        PartitionInfo info = cluster.getCommittedImage().findPartition(partition.getId());
+        return tier != null
+                && offset < partition.getLocalStartOffset()
+                && (tier.hasFaultSince(scheduler.getNowMs())
+                        || info == null
+                        || !info.replicas().contains(getNodeId())
+                        || !partition.getDirectoryId().equals(info.getDirectoryId(getNodeId()))
+                        || offset < info.deletedPrefixes().findEndOffset(partition.getEpochHistory()::findEpochEnd));
     }
 
     public boolean hasUnscrubbedDamage() {

@@ -1,5 +1,6 @@
 package io.runflat.simulator.cluster;
 
+import org.jspecify.annotations.Nullable;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.control.log.CommittedMetadata;
@@ -39,6 +40,7 @@ public final class SimulatedCluster {
     private final RandomGenerator random;
     private final SimulatedNetwork network;
     private final SimulatedQuorum quorum;
+    private final @Nullable SimulatedTier tier;
     private final EventLoop clientLoop;
     private final Transport clientTransport;
     private final List<SimulatedBroker> brokers;
@@ -51,8 +53,9 @@ public final class SimulatedCluster {
     private long topicChangeIndex;
     private long acceptedLossVersion;
 
-    public SimulatedCluster(SimulationScheduler scheduler, SimulationConfig config) {
+    public SimulatedCluster(SimulationScheduler scheduler, SimulationConfig config, boolean isTiered) {
         this.scheduler = scheduler;
+        this.tier = isTiered ? new SimulatedTier(scheduler) : null;
         this.config = config;
         this.random = scheduler.createRandom();
         this.network = new SimulatedNetwork(scheduler);
@@ -138,6 +141,11 @@ public final class SimulatedCluster {
 
     public SimulationConfig getConfig() {
         return config;
+    }
+
+    /** Returns null in a run without an object store. */
+    public @Nullable SimulatedTier findTier() {
+        return tier;
     }
 
     public SimulatedNetwork getNetwork() {

@@ -1,5 +1,6 @@
 package io.runflat.simulator.fault;
 
+import io.runflat.simulator.cluster.SimulatedTier;
 import io.runflat.common.CodeProbes;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.simulator.check.ConvergenceChecker;
@@ -59,6 +60,10 @@ public final class SimulatedFaultInjector {
         }
         if (cluster.getConfig().scenario() == Scenario.FORCED_ELECTIONS) {
             new ForcedElections(cluster, timer).startFaults();
+        }
+        SimulatedTier tier = cluster.findTier();
+        if (tier != null) {
+            new StoreFaults(cluster, tier, timer).scheduleNextFault();
         }
         active = !cluster.getConfig().faultTypes().isEmpty();
         cluster.addImageListener(this::followMetadataChange);

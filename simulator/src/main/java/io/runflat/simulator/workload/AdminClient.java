@@ -34,6 +34,7 @@ public final class AdminClient extends SimulatedClient {
     private static final Logger LOG = LoggerFactory.getLogger(AdminClient.class);
     private static final long STEP_INTERVAL_MS = 100;
     private static final int MEAN_STEPS_PER_RETENTION_CHANGE = 10;
+    private static final int MEAN_STEPS_UNTIL_TIERING = 30;
     private static final int TIMEOUT_MS = 3_000;
     private static final int REPLICATION_FACTOR = 3;
 
@@ -69,6 +70,9 @@ public final class AdminClient extends SimulatedClient {
     void runStep() {
         if (changesRetention() && random.nextInt(MEAN_STEPS_PER_RETENTION_CHANGE) == 0) {
             changeRetention();
+        }
+        if (cluster.findTier() != null && !isFinishing() && random.nextInt(MEAN_STEPS_UNTIL_TIERING) == 0) {
+            enableTiering();
         }
         for (String name : createdNames) {
             if (!cluster.getCommittedImage().topicsByName().containsKey(name)) {
@@ -155,6 +159,10 @@ public final class AdminClient extends SimulatedClient {
             settings.put("retention.bytes", drawLimit(1 << 10, 32 << 10));
             settings.put("segment.bytes", Integer.toString(Randomness.drawLogUniform(random, 2 << 10, 32 << 10)));
         }
+        changeSettings(topic, settings);
+    }
+
+    private void changeSettings(TopicInfo topic, Map<String, String> settings) {
         List<AlterTopicConfigsRequest.Change> changes = settings.entrySet().stream()
                 .map(setting -> new AlterTopicConfigsRequest.Change(
                         setting.getKey(), AlterTopicConfigsRequest.Operation.SET, setting.getValue()))
@@ -203,9 +211,32 @@ public final class AdminClient extends SimulatedClient {
                 && random.nextInt(4) == 0) {
             settings.put("retention.bytes", Integer.toString(Randomness.drawLogUniform(random, 4 << 10, 128 << 10)));
         }
+        if (cluster.findTier() != null && !name.equals(KeyValueChecker.TOPIC_NAME) && random.nextInt(4) > 0) {
+            settings.putAll(drawTieredSettings());
+        }
         var topic = new CreateTopicsRequest.Topic(
                 name, cluster.getConfig().partitionsPerTopic(), REPLICATION_FACTOR, List.of(), settings);
         sendRequest(new CreateTopicsRequest(List.of(topic), TopicDefaults.STANDARD, false), _ -> {});
+    }
+
+    private Map<String, String> drawTieredSettings() {
+        return new TreeMap<>(Map.of(
+                "remote.storage.enable",
+                "true",
+                "segment.bytes",
+                Integer.toString(Randomness.drawLogUniform(random, 1 << 10, 32 << 10)),
+                "local.retention.ms",
+                random.nextInt(4) == 0 ? "-2" : Integer.toString(Randomness.drawLogUniform(random, 1, 1_000)),
+                "local.retention.bytes",
+                random.nextInt(3) == 0 ? "-2" : Integer.toString(Randomness.drawLogUniform(random, 1, 1 << 10))));
+    }
+
+    /** A topic that was created without tiering gets it while it has records. */
+    private void enableTiering() {
+        TopicInfo topic = cluster.getCommittedImage().topicsByName().get(Randomness.pickElement(random, topicNames));
+        if (topic != null && !topic.config().isTiered()) {
+            changeSettings(topic, drawTieredSettings());
+        }
     }
 
     private interface RequestFactory {
