@@ -1,8 +1,5 @@
 package io.runflat.simulator;
 
-import io.runflat.simulator.workload.LossyLogReader;
-import io.runflat.simulator.cluster.SimulatedTier;
-import io.runflat.simulator.check.TieringChecker;
 import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.simulator.check.ConvergenceChecker;
@@ -13,12 +10,14 @@ import io.runflat.simulator.check.MetadataChecker;
 import io.runflat.simulator.check.MinInsyncChecker;
 import io.runflat.simulator.check.ReplicaChecker;
 import io.runflat.simulator.check.RetentionChecker;
+import io.runflat.simulator.check.TieringChecker;
 import io.runflat.simulator.client.ClientPolicy;
 import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.Scenario;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
 import io.runflat.simulator.cluster.SimulatedDisk;
+import io.runflat.simulator.cluster.SimulatedTier;
 import io.runflat.simulator.cluster.SimulationConfig;
 import io.runflat.simulator.fault.SimulatedFaultInjector;
 import io.runflat.simulator.workload.AdminClient;
@@ -26,6 +25,7 @@ import io.runflat.simulator.workload.ConsumerClient;
 import io.runflat.simulator.workload.ConsumerGroupClient;
 import io.runflat.simulator.workload.GroupClient;
 import io.runflat.simulator.workload.LossyLogClient;
+import io.runflat.simulator.workload.LossyLogReader;
 import io.runflat.simulator.workload.ProducerClient;
 import io.runflat.simulator.workload.ReplicaReader;
 import io.runflat.simulator.workload.SimulatedClient;
@@ -119,7 +119,8 @@ public final class ClusterSimulator {
     }
 
     /** @param isTiered whether the cluster has an object store, which has faults, and the workload's topics use it */
-    public static Result runSeed(long seed, @Nullable Scenario scenario, boolean isTiered, @Nullable Consumer<String> traceSink) {
+    public static Result runSeed(
+            long seed, @Nullable Scenario scenario, boolean isTiered, @Nullable Consumer<String> traceSink) {
         SimulationScheduler scheduler = new SimulationScheduler(seed);
         try (SimulationTrace _ = SimulationTrace.open(scheduler, traceSink)) {
             ClusterSimulator simulator = new ClusterSimulator(scheduler, scenario, isTiered);

@@ -29,7 +29,7 @@ final class LogUploader {
     private final RemoteLog remoteLog;
     private final CommitTimeBound commitTime;
 
-    private @Nullable ObjectUpload upload;
+    private @Nullable RangeUpload upload;
     /** A head that the log could not adopt during a WAL bypass. */
     private @Nullable RemoteHead pendingHead;
 
@@ -57,6 +57,10 @@ final class LogUploader {
     void checkBacklog() {
         if (pendingHead != null && !log.getBypass().isActive()) {
             adoptHead(pendingHead);
+        }
+        if (upload != null && upload.isOutdated()) {
+            upload.abort();
+            upload = null;
         }
         long committedOffset = log.getCommittedOffset();
         commitTime.recordCommit(committedOffset, remoteRanges.getClusterTime());
@@ -99,7 +103,7 @@ final class LogUploader {
         }
         long sizeBytes = estimateBytes(baseOffset, endOffset);
         if (isDue(baseOffset, sizeBytes)) {
-            upload = new ObjectUpload(
+            upload = new RangeUpload(
                     replica,
                     new OffsetRange(baseOffset, endOffset),
                     hasTime ? commitTime.getTimeMs() : ClusterTime.UNKNOWN_MS,

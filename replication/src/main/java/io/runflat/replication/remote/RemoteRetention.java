@@ -23,9 +23,6 @@ final class RemoteRetention {
     private final RemoteRanges remoteRanges;
     private final RemoteLog remoteLog;
 
-    /** If it contains the log start, no footer is read until it has expired. */
-    private @Nullable ManifestEntry oldestEntry;
-
     private boolean searching;
     private boolean stopped;
 
@@ -52,23 +49,9 @@ final class RemoteRetention {
         }
         ClusterTime time = remoteRanges.getClusterTime();
         Predicate<ManifestEntry> isExpired = createAgeLimit(config, time).or(createSizeLimit(config, head));
-        if (oldestEntry != null
-                && containsOffset(oldestEntry, startOffset)
-                && (time == null || time.isOnTimeline(oldestEntry.commitTimeMs()))
-                && !isExpired.test(oldestEntry)) {
-            return;
-        }
         searching = true;
         remoteLog.findExpiredOffset(
-                head,
-                startOffset,
-                entry -> {
-                    if (containsOffset(entry, startOffset)) {
-                        oldestEntry = entry;
-                    }
-                    return isExpired.test(entry);
-                },
-                endOffset -> completeSearch(config, startOffset, endOffset));
+                head, startOffset, isExpired, endOffset -> completeSearch(config, startOffset, endOffset));
     }
 
     private void completeSearch(TopicConfig config, long startOffset, long endOffset) {
@@ -94,9 +77,5 @@ final class RemoteRetention {
         }
         long totalBytes = head.entry().totalBytes() + remoteRanges.measureLocalBytes(head.getEndOffset());
         return entry -> totalBytes - entry.totalBytes() >= config.retentionBytes();
-    }
-
-    private static boolean containsOffset(ManifestEntry entry, long offset) {
-        return entry.key().baseOffset() <= offset && offset < entry.validEndOffset();
     }
 }

@@ -191,7 +191,9 @@ public final class HistoryChecker {
                 offset,
                 partition.getId());
         checkPromise(
-                status != ReadStatus.FAILED || broker.mayFailReads(partition.getId()) || broker.mayFailRemoteRead(partition, offset),
+                status != ReadStatus.FAILED
+                        || broker.mayFailReads(partition.getId())
+                        || broker.mayFailRemoteRead(partition, offset),
                 "P6: %s has no unscrubbed damage but cannot read %s at offset %d",
                 broker,
                 partition.getId(),

@@ -60,7 +60,8 @@ public final class TieringChecker {
     public void checkPeriodically() {
         for (TopicInfo topic : cluster.getCommittedImage().topics().values()) {
             for (int index = 0; index < topic.partitions().size(); index++) {
-                checkReplicas(new PartitionId(topic.id(), index), topic.partitions().get(index));
+                checkReplicas(
+                        new PartitionId(topic.id(), index), topic.partitions().get(index));
             }
         }
         cluster.getScheduler().scheduleMs(CHECK_INTERVAL_MS, this::checkPeriodically);
@@ -73,7 +74,8 @@ public final class TieringChecker {
         }
         List<List<EpochMarker>> histories = historiesByEpoch.computeIfAbsent(
                 new Epoch(log.getPartitionId(), markers.getLast().epoch()), _ -> new ArrayList<>());
-        if (histories.stream().noneMatch(known -> known.getLast().id() == markers.getLast().id())) {
+        if (histories.stream()
+                .noneMatch(known -> known.getLast().id() == markers.getLast().id())) {
             histories.add(markers);
         }
     }
@@ -190,7 +192,9 @@ public final class TieringChecker {
         ClusterImage image = cluster.getCommittedImage();
         List<String> problems = new ArrayList<>();
         for (TopicInfo topic : image.topics().values()) {
-            for (int index = 0; index < topic.partitions().size() && topic.config().isTiered(); index++) {
+            for (int index = 0;
+                    index < topic.partitions().size() && topic.config().isTiered();
+                    index++) {
                 PartitionId partitionId = new PartitionId(topic.id(), index);
                 int leaderId = topic.partitions().get(index).leader();
                 if (leaderId >= 0) {
@@ -206,8 +210,8 @@ public final class TieringChecker {
         if (localRetentionMs >= 0
                 && localRetentionMs <= RetentionChecker.MAX_RETENTION_MS
                 && !log.getRanges().listHeldRanges().isEmpty()) {
-            problems.add(log.getPartitionId() + " has not evicted " + log.getRanges().listHeldRanges() + " with "
-                    + log.getRemoteHead());
+            problems.add(log.getPartitionId() + " has not evicted "
+                    + log.getRanges().listHeldRanges() + " with " + log.getRemoteHead());
         }
         RemoteHead head = log.getRemoteHead();
         long retentionBytes = topic.config().retentionBytes();
@@ -216,8 +220,9 @@ public final class TieringChecker {
                 .filter(object -> object.baseOffset() <= log.getStartOffset())
                 .mapToLong(ObjectKey::endOffset)
                 .reduce(log.getStartOffset(), Math::max);
-        long sizeBytes =
-                head == null ? 0 : history.getLog(log.getPartitionId()).measureBytes(oldestEndOffset, head.getEndOffset());
+        long sizeBytes = head == null
+                ? 0
+                : history.getLog(log.getPartitionId()).measureBytes(oldestEndOffset, head.getEndOffset());
         if (retentionBytes >= 0 && sizeBytes > retentionBytes && sizeBytes != Long.MAX_VALUE) {
             problems.add(log.getPartitionId() + " retains " + sizeBytes + " bytes in the objects from offset "
                     + oldestEndOffset + " under " + topic.config());

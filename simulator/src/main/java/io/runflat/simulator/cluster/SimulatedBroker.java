@@ -1,6 +1,5 @@
 package io.runflat.simulator.cluster;
 
-import io.runflat.metadata.PartitionInfo;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
@@ -8,6 +7,7 @@ import io.runflat.groups.model.GroupConfig;
 import io.runflat.kafka.record.BatchFilter;
 import io.runflat.lifecycle.BrokerIdentity;
 import io.runflat.lifecycle.ControllerChannel;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;

@@ -1,6 +1,5 @@
 package io.runflat.simulator.cluster;
 
-import org.jspecify.annotations.Nullable;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.control.log.CommittedMetadata;
@@ -23,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

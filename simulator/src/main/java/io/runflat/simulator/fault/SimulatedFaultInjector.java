@@ -1,6 +1,5 @@
 package io.runflat.simulator.fault;
 
-import io.runflat.simulator.cluster.SimulatedTier;
 import io.runflat.common.CodeProbes;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.simulator.check.ConvergenceChecker;
@@ -9,6 +8,7 @@ import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.Scenario;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
+import io.runflat.simulator.cluster.SimulatedTier;
 import io.runflat.simulator.workload.AdminClient;
 import java.util.List;
 import java.util.Locale;

@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 /** Outages of the object store, and damaged objects that an operator later restores. They overlap the other faults. */
 final class StoreFaults {
     private static final Logger LOG = LoggerFactory.getLogger(StoreFaults.class);
-    private static final List<Condition> FAULTY_CONDITIONS = List.of(Condition.FLAKY, Condition.STALLED, Condition.DOWN);
+    private static final List<Condition> FAULTY_CONDITIONS =
+            List.of(Condition.FLAKY, Condition.STALLED, Condition.DOWN);
 
     private final SimulatedCluster cluster;
     private final SimulatedTier tier;
@@ -72,7 +73,9 @@ final class StoreFaults {
         byte[] damaged = switch (random.nextInt(4)) {
             case 0 -> new byte[0];
             case 1 -> Arrays.copyOf(original, random.nextInt(original.length));
-            case 2 -> Objects.requireNonNull(objects.get(Randomness.pickElement(random, keys))).clone();
+            case 2 ->
+                Objects.requireNonNull(objects.get(Randomness.pickElement(random, keys)))
+                        .clone();
             default -> flipByte(original);
         };
         LOG.info("Damaging {}", key);

@@ -3,6 +3,7 @@ package io.runflat.storage.remote;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.BatchSink;
+import io.runflat.common.ClusterTime;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.store.ObjectStoreException;
 import io.runflat.storage.BatchLookup;
@@ -117,6 +118,8 @@ final class ObjectLog implements RemoteLog {
             reader.loop.execute(() -> callback.accept(Math.max(startOffset, head.getEndOffset())));
         } else if (known != null
                 && known.marker().equals(head.lastMarker())
+                && ClusterTime.isSameTimeline(
+                        known.entry().commitTimeMs(), head.entry().commitTimeMs())
                 && known.startOffset() <= startOffset
                 && startOffset < known.entry().validEndOffset()
                 && !isExpired.test(known.entry())) {
@@ -141,17 +144,17 @@ final class ObjectLog implements RemoteLog {
         reader.loadFooter(
                 retained,
                 footer -> {
-                    long offset = expiredOffset;
+                    // An entry with an unknown time expires only with a later one.
+                    long offset = footer.links().stream()
+                            .map(Footer.Link::entry)
+                            .filter(entry -> entry.validEndOffset() <= head.getEndOffset() && isExpired.test(entry))
+                            .mapToLong(ManifestEntry::validEndOffset)
+                            .reduce(expiredOffset, Math::max);
                     for (Footer.Link link : footer.links()) {
-                        ManifestEntry entry = link.entry();
-                        if (entry.validEndOffset() <= offset) {
-                            continue;
-                        }
-                        if (entry.validEndOffset() > head.getEndOffset() || !isExpired.test(entry)) {
-                            searchExpiredObjects(head, entry, offset, isExpired, callback);
+                        if (link.entry().validEndOffset() > offset) {
+                            searchExpiredObjects(head, link.entry(), offset, isExpired, callback);
                             return;
                         }
-                        offset = entry.validEndOffset();
                     }
                     oldestRetained = new RetainedObject(head.lastMarker(), offset, retained);
                     callback.accept(offset);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Copies a prefix of a range of committed offsets into one object. It ends early at an absent or corrupt offset, which
  * the replica first fetches from a peer. Owned by the shard's event loop.
  */
-final class ObjectUpload {
+final class RangeUpload {
     private final PartitionLog log;
     private final int leaderEpoch;
     private final OffsetRange range;
@@ -44,7 +44,7 @@ final class ObjectUpload {
      * @param rangeCommitTimeMs an upper bound of the cluster time at which {@code range} was committed
      * @param callback receives the head of the verified object, or null if no offset could be read
      */
-    ObjectUpload(
+    RangeUpload(
             ReplicaState replica,
             OffsetRange range,
             long rangeCommitTimeMs,
@@ -75,6 +75,11 @@ final class ObjectUpload {
                 readNextPiece(started);
             }
         });
+    }
+
+    /** Returns whether the log start has since passed the previous object, whose footer may then never be readable. */
+    boolean isOutdated() {
+        return log.getStartOffset() > logStartOffset && log.getStartOffset() >= range.startOffset();
     }
 
     /** The callback does not run afterwards. */
