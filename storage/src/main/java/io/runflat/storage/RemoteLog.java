@@ -2,6 +2,7 @@ package io.runflat.storage;
 
 import io.runflat.common.BatchSink;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,14 @@ import org.jspecify.annotations.Nullable;
  * event loop, on which all callbacks run, never inline. A callback also runs after {@link #close}.
  */
 public interface RemoteLog {
+    /** What a sweep does with a key. */
+    enum Verdict {
+        DELETE,
+        KEEP,
+        /** Keeps this key and all later ones. */
+        STOP
+    }
+
     /**
      * Like {@link BatchReader#read}, for an {@code offset} below the head's end. Stops at the head's end. Returns
      * {@link ReadStatus#FAILED} if the store is unavailable or the object is missing or corrupt; a later call tries
@@ -54,6 +63,12 @@ public interface RemoteLog {
             int uploaderEpoch,
             long expectedBytes,
             Consumer<RemoteUpload> callback);
+
+    /**
+     * Lists the partition's objects by their end offsets, and deletes those that {@code rule} selects. {@code callback}
+     * receives whether every request has succeeded.
+     */
+    void sweepObjects(Function<ObjectKey, Verdict> rule, Consumer<Boolean> callback);
 
     /** Stops the calls of the read listener. */
     void close();

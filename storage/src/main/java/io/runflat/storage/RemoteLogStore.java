@@ -5,6 +5,16 @@ import io.runflat.common.PartitionId;
 /** One shard's access to the object store. Owned by the shard's event loop. */
 public interface RemoteLogStore {
     /**
+     * No safety rule depends on these times.
+     *
+     * @param deletionDelayMs from the deletion of records in the metadata to that of their objects
+     * @param sweepIntervalMs between the listings that find objects which the store has written late
+     */
+    record CollectionTimes(long deletionDelayMs, long sweepIntervalMs) {}
+
+    CollectionTimes getCollectionTimes();
+
+    /**
      * Does no I/O.
      *
      * @param readListener runs when a read that returned {@link ReadStatus#PENDING} may have another result

@@ -1,5 +1,6 @@
 package io.runflat.replication.remote;
 
+import io.runflat.replication.leader.Leader;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.RemoteLog;
 import io.runflat.storage.RemoteRanges;
@@ -9,11 +10,13 @@ public final class TieredLeader {
     private final RemoteRanges remoteRanges;
     private final LogUploader uploader;
     private final RemoteRetention retention;
+    private final ObjectCollector collector;
 
-    public TieredLeader(ReplicaState replica, RemoteLog remoteLog) {
+    public TieredLeader(ReplicaState replica, Leader leader, RemoteLog remoteLog) {
         this.remoteRanges = replica.getLog().getRanges().getRemote();
         this.uploader = new LogUploader(replica, remoteLog);
         this.retention = new RemoteRetention(replica, remoteLog);
+        this.collector = new ObjectCollector(replica, leader, remoteLog);
         remoteRanges.setCheckListener(this::runChecks);
     }
 
@@ -21,10 +24,12 @@ public final class TieredLeader {
         remoteRanges.setCheckListener(() -> {});
         uploader.stop();
         retention.stop();
+        collector.stop();
     }
 
     private void runChecks() {
         uploader.checkBacklog();
         retention.checkRetention();
+        collector.checkGarbage();
     }
 }

@@ -212,8 +212,8 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     private void startTieredLeader() {
         RemoteLog remoteLog = leader != null && state.findRemoteStore() != null ? state.findRemoteLog() : null;
-        if (remoteLog != null && tieredLeader == null) {
-            tieredLeader = new TieredLeader(state, remoteLog);
+        if (leader != null && remoteLog != null && tieredLeader == null) {
+            tieredLeader = new TieredLeader(state, leader, remoteLog);
         }
     }
 

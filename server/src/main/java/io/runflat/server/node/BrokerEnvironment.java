@@ -7,16 +7,19 @@ import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.storage.IoLoops;
 import io.runflat.storage.StorageConfig;
+import io.runflat.storage.remote.RemoteStorage;
 import io.runflat.transport.Transport;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything outside a broker's logic. The creator stops the loops.
  *
+ * @param remoteStorage null without an object store
  * @param random seeds a generator for each component; used only during {@link BrokerNode#open}
  * @param channelDecorator wraps the channel for all controller requests except registration and heartbeats
  * @param fatalErrorHandler receives, on any thread, the reason why the broker must stop
@@ -27,6 +30,7 @@ public record BrokerEnvironment(
         CompactionWorker compactionWorker,
         EventLoop assignorLoop,
         List<Disk> disks,
+        @Nullable RemoteStorage remoteStorage,
         Transport transport,
         RandomGenerator random,
         ByteBufAllocator allocator,

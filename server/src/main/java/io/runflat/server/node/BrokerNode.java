@@ -7,15 +7,19 @@ import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.lifecycle.MetadataListener;
 import io.runflat.replication.Shards;
 import io.runflat.replication.compaction.CompactionWorker;
+import io.runflat.replication.remote.RemoteStoreManager;
 import io.runflat.replication.shard.ReplicaManager;
 import io.runflat.replication.status.BackfillProgress;
 import io.runflat.storage.DataDirectory;
+import io.runflat.storage.remote.RemoteStorage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A broker without its Kafka front end: storage, replication, groups and the broker session. Thread-safe. */
 public final class BrokerNode {
@@ -27,6 +31,8 @@ public final class BrokerNode {
     private final ReplicaManager replicaManager;
     private final CompactionWorker compactionWorker;
     private final GroupCoordinators groupCoordinators;
+    private final List<MetadataListener> metadataListeners = new ArrayList<>();
+    private final @Nullable RemoteStorage remoteStorage;
 
     private BrokerNode(
             BrokerNodeConfig config,
@@ -54,6 +60,17 @@ public final class BrokerNode {
                 controllerChannel,
                 compactionWorker,
                 lifecycle.getClusterClock());
+        remoteStorage = environment.remoteStorage();
+        if (remoteStorage != null) {
+            replicaManager.setRemoteStores(remoteStorage::createShard);
+            metadataListeners.add(new RemoteStoreManager(
+                    config.identity().brokerId(),
+                    config.identity().clusterId(),
+                    remoteStorage,
+                    environment.controlLoop(),
+                    controllerChannel));
+        }
+        metadataListeners.add(replicaManager);
         groupCoordinators = GroupCoordinators.start(
                 config.identity().brokerId(),
                 config.groups(),
@@ -100,7 +117,16 @@ public final class BrokerNode {
 
     /** Registers with the controller, retrying without limit. Completes when the broker is serving. */
     public CompletableFuture<Void> start(MetadataListener frontEnd) {
-        return lifecycle.start(List.of(replicaManager, frontEnd));
+        metadataListeners.add(frontEnd);
+        return lifecycle.start(List.copyOf(metadataListeners));
+    }
+
+    public @Nullable RemoteStorage findRemoteStorage() {
+        return remoteStorage;
+    }
+
+    public long getUploadBacklogBytes() {
+        return replicaManager.getUploadBacklogBytes();
     }
 
     public CompactionWorker.Statistics getCompactionStatistics() {

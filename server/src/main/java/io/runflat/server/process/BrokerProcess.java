@@ -155,6 +155,7 @@ final class BrokerProcess extends NodeProcess {
                 IntStream.range(0, config.getDirectories().size())
                         .mapToObj(this::createDisk)
                         .toList(),
+                /* remoteStorage= */ null,
                 transport,
                 new SplittableRandom(),
                 logAllocator,

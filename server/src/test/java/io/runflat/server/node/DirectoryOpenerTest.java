@@ -58,6 +58,7 @@ final class DirectoryOpenerTest {
                 null,
                 disks,
                 null,
+                null,
                 scheduler.createRandom(),
                 process.getAllocator(),
                 channel -> channel,

@@ -263,6 +263,7 @@ public final class SimulatedBroker extends SimulatedMachine {
                 new CompactionWorker(createLoop("compaction"), new BatchFilter(), KEY_MAP_BYTES, getNodeId()),
                 createLoop("group-assignor"),
                 disks.stream().map(disk -> attachDisk(process, disk)).toList(),
+                /* remoteStorage= */ null,
                 transport,
                 scheduler.createRandom(),
                 process.getAllocator(),

@@ -57,7 +57,7 @@ final class ChunkCache {
 
     private final ObjectReader reader;
     private final RemoteConfig config;
-    private final MemoryPool memory;
+    private final ResourcePool memory;
     private final Runnable readListener;
 
     /** By start offset, without overlaps. */
@@ -173,7 +173,7 @@ final class ChunkCache {
 
     /** A load briefly takes twice the size of its batches. */
     private long getWindowBytes() {
-        long shareBytes = memory.getOptionalCapacityBytes() / 2 / Math.max(1, reader.storage.readingLogCount.get());
+        long shareBytes = memory.getOptionalCapacity() / 2 / Math.max(1, reader.storage.readingLogCount.get());
         return Math.min(readAheadBytes, shareBytes);
     }
 
@@ -225,7 +225,7 @@ final class ChunkCache {
         List<Footer.Chunk> chunks = selectChunks(location, offset);
         boolean isLost = chunks.getFirst().lost() != null;
         long memoryBytes = ObjectReader.measureMemory(chunks);
-        if (isReadAhead && !isLost && !memory.tryReserveBytes(memoryBytes)) {
+        if (isReadAhead && !isLost && !memory.tryReserveUnits(memoryBytes)) {
             return false;
         }
         List<Entry> loading = new ArrayList<>();
@@ -246,7 +246,7 @@ final class ChunkCache {
         } else if (isReadAhead) {
             load.run();
         } else {
-            memory.reserveBytes(memoryBytes, reader.loop, load);
+            memory.reserveUnits(memoryBytes, reader.loop, load);
         }
         return true;
     }

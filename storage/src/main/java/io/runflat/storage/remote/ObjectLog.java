@@ -11,6 +11,7 @@ import io.runflat.storage.CompactionState;
 import io.runflat.storage.EpochMarker;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.ManifestEntry;
+import io.runflat.storage.ObjectKey;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.RangeData;
 import io.runflat.storage.ReadStatus;
@@ -20,6 +21,7 @@ import io.runflat.storage.RemoteUpload;
 import io.runflat.storage.TimestampQuery;
 import io.runflat.storage.WriteTimes;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -170,6 +172,19 @@ final class ObjectLog implements RemoteLog {
             long expectedBytes,
             Consumer<RemoteUpload> callback) {
         ObjectUpload.startUpload(reader, previous, baseOffset, uploaderEpoch, expectedBytes, callback);
+    }
+
+    @Override
+    public void sweepObjects(Function<ObjectKey, Verdict> rule, Consumer<Boolean> callback) {
+        PrefixSweep.startSweep(
+                reader.storage,
+                reader.loop,
+                StoreClient.formatDataPrefix(reader.partitionId),
+                name -> {
+                    ObjectKey key = ObjectKey.parseName(name);
+                    return key == null ? Verdict.KEEP : rule.apply(key);
+                },
+                callback);
     }
 
     @Override

@@ -91,7 +91,7 @@ final class ObjectReader {
 
     private CompletableFuture<Footer> startFooterLoad(ManifestEntry entry) {
         CompletableFuture<Footer> result = new CompletableFuture<>();
-        storage.readMemory.reserveBytes(
+        storage.readMemory.reserveUnits(
                 entry.footerBytes(),
                 loop,
                 () -> readRange(
@@ -135,20 +135,20 @@ final class ObjectReader {
                 stored -> decodeChunks(key, chunks, stored),
                 onLoaded,
                 failure -> {
-                    storage.readMemory.releaseBytes(measureMemory(chunks) - storedBytes);
+                    storage.readMemory.releaseUnits(measureMemory(chunks) - storedBytes);
                     onFailure.accept(failure);
                 });
     }
 
     void releaseChunk(Footer.Chunk chunk, ByteBuf batches) {
         batches.release();
-        storage.readMemory.releaseBytes(chunk.batchBytes());
+        storage.readMemory.releaseUnits(chunk.batchBytes());
     }
 
     /** The batches are valid only during {@code onLoaded}. */
     void readChunk(
             ObjectKey key, Footer.Chunk chunk, Consumer<ByteBuf> onLoaded, Consumer<ObjectStoreException> onFailure) {
-        storage.readMemory.reserveBytes(
+        storage.readMemory.reserveUnits(
                 measureMemory(List.of(chunk)),
                 loop,
                 () -> loadChunks(
@@ -192,7 +192,7 @@ final class ObjectReader {
                         .thenApplyAsync(_ -> decodeRange(decoder, stored), storage.workers)
                         .whenComplete((_, _) -> {
                             stored.release();
-                            storage.readMemory.releaseBytes(length);
+                            storage.readMemory.releaseUnits(length);
                         }));
         StoreClient.continueOnLoop(decoded, loop, onDecoded, failure -> {
             if (failure.isDamage()) {

@@ -71,7 +71,7 @@ final class ObjectUpload implements RemoteUpload {
         RemoteConfig config = reader.storage.config;
         long targetBytes = Math.min(Math.max(0, expectedBytes) / 8 * 9 + config.chunkBytes(), config.objectBytes());
         ObjectUpload upload = new ObjectUpload(reader, previous, baseOffset, uploaderEpoch, targetBytes);
-        reader.storage.uploadMemory.reserveBytes(upload.getReservedBytes(), reader.loop, () -> callback.accept(upload));
+        reader.storage.uploadMemory.reserveUnits(upload.getReservedBytes(), reader.loop, () -> callback.accept(upload));
     }
 
     /** The object exists beside its input, and then beside the copy that is read back. */
@@ -256,6 +256,6 @@ final class ObjectUpload implements RemoteUpload {
         if (object != null) {
             object.data().release();
         }
-        storage.uploadMemory.releaseBytes(getReservedBytes());
+        storage.uploadMemory.releaseUnits(getReservedBytes());
     }
 }

@@ -15,12 +15,15 @@ import java.util.random.RandomGenerator;
 
 /** What the shards of a broker share to use its object store. Thread-safe. */
 public final class RemoteStorage {
+    private static final int MAX_SWEEP_COUNT = 4;
+
     final RemoteConfig config;
     final StoreClient client;
     final Executor workers;
     final ByteBufAllocator allocator;
-    final MemoryPool readMemory;
-    final MemoryPool uploadMemory;
+    final ResourcePool readMemory;
+    final ResourcePool uploadMemory;
+    final ResourcePool sweepSlots = new ResourcePool(MAX_SWEEP_COUNT);
     final FooterCache footers;
     final ThreadLocal<BlockBuilder> blockBuilders;
 
@@ -41,8 +44,8 @@ public final class RemoteStorage {
         this.client = new StoreClient(store, clock);
         this.workers = workers;
         this.allocator = allocator;
-        this.readMemory = new MemoryPool(config.readMemoryBytes());
-        this.uploadMemory = new MemoryPool(config.uploadMemoryBytes());
+        this.readMemory = new ResourcePool(config.readMemoryBytes());
+        this.uploadMemory = new ResourcePool(config.uploadMemoryBytes());
         this.footers = new FooterCache(config.footerCacheBytes());
         this.blockBuilders = ThreadLocal.withInitial(() -> new BlockBuilder(config.blockBytes()));
         this.random = new SplittableRandom(random.nextLong());
@@ -56,6 +59,11 @@ public final class RemoteStorage {
             }
 
             @Override
+            public CollectionTimes getCollectionTimes() {
+                return config.collectionTimes();
+            }
+
+            @Override
             public boolean isAvailable() {
                 return client.isAvailable();
             }
@@ -66,15 +74,19 @@ public final class RemoteStorage {
         return random.nextLong();
     }
 
+    public RemoteLogStore.CollectionTimes getCollectionTimes() {
+        return config.collectionTimes();
+    }
+
     public StoreClient getClient() {
         return client;
     }
 
     public long getReadMemoryBytes() {
-        return readMemory.getUsedBytes();
+        return readMemory.getUsedCount();
     }
 
     public long getUploadMemoryBytes() {
-        return uploadMemory.getUsedBytes();
+        return uploadMemory.getUsedCount();
     }
 }

@@ -13,8 +13,11 @@ import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
@@ -49,7 +52,7 @@ public final class StoreClient {
     private final AtomicLong damageCount = new AtomicLong();
     private final Map<ObjectStoreException.Reason, Long> logTimesMs = new EnumMap<>(ObjectStoreException.Reason.class);
     private volatile @Nullable Cluster cluster;
-    private volatile boolean reachable = true;
+    private final Set<Operation> failingOperations = ConcurrentHashMap.newKeySet();
     private volatile boolean identityMatches = true;
 
     StoreClient(ObjectStore store, Clock clock) {
@@ -120,6 +123,15 @@ public final class StoreClient {
         });
     }
 
+    /** Repeats each kind of request whose failure makes the store unavailable. */
+    public CompletableFuture<Void> probeStore() {
+        Long storeId = Objects.requireNonNull(cluster).storeId();
+        return verifyIdentity()
+                .thenCompose(_ -> storeId != null && failingOperations.contains(Operation.PUT)
+                        ? putMarker(formatIdentityKey(storeId))
+                        : CompletableFuture.completedFuture(null));
+    }
+
     /** Stores an object whose existence is its only content, and reads it back. */
     public CompletableFuture<Void> putMarker(String key) {
         return putObject(key, ByteBuffer.wrap(new byte[] {'\n'})).thenCompose(_ -> readMarker(key));
@@ -167,13 +179,13 @@ public final class StoreClient {
         return request.apply(current.prefix()).whenComplete((_, failure) -> {
             if (failure == null) {
                 byteCounts.addAndGet(operation.ordinal(), sizeBytes);
-                reachable = true;
+                failingOperations.remove(operation);
                 return;
             }
             failureCounts.incrementAndGet(operation.ordinal());
             ObjectStoreException exception = ObjectStoreException.unwrapFailure(failure);
             if (!exception.isDamage()) {
-                reachable = false;
+                failingOperations.add(operation);
                 logFailure(
                         exception.getReason(),
                         "A " + operation + " request to the object store failed: " + exception.getMessage());
@@ -205,9 +217,11 @@ public final class StoreClient {
         }
     }
 
-    /** Whether the latest request got a valid response, and the store is the cluster's. */
+    /** Whether the latest GET and PUT have succeeded, and the store is the cluster's. */
     public boolean isAvailable() {
-        return reachable && identityMatches;
+        return identityMatches
+                && !failingOperations.contains(Operation.GET)
+                && !failingOperations.contains(Operation.PUT);
     }
 
     public long getRequestCount(Operation operation) {
