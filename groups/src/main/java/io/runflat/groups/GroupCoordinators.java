@@ -107,8 +107,9 @@ public final class GroupCoordinators {
 
     /** Completes when the join phase ends, which may take the group's rebalance timeout. */
     public void joinGroup(JoinRequest request, Consumer<JoinResult> callback) {
-        submitMemberRequest(
+        submitSessionRequest(
                 request.groupId(),
+                request.member(),
                 (leader, reply) -> leader.groups().joinGroup(request, reply),
                 error -> JoinResult.createFailure(error, request.member().memberId()),
                 callback);
@@ -116,8 +117,9 @@ public final class GroupCoordinators {
 
     /** Completes once the leader's assignment is committed. */
     public void syncGroup(SyncRequest request, Consumer<SyncResult> callback) {
-        submitMemberRequest(
+        submitSessionRequest(
                 request.groupId(),
+                request.member(),
                 (leader, reply) -> leader.groups().syncGroup(request, reply),
                 SyncResult::createFailure,
                 callback);
@@ -133,8 +135,9 @@ public final class GroupCoordinators {
 
     public void sendHeartbeat(
             String groupId, MemberIdentity member, int generation, Consumer<CoordinatorError> callback) {
-        submitMemberRequest(
+        submitSessionRequest(
                 groupId,
+                member,
                 (leader, reply) -> reply.accept(leader.groups().processHeartbeat(groupId, member, generation)),
                 Function.identity(),
                 callback);
@@ -142,8 +145,9 @@ public final class GroupCoordinators {
 
     /** Completes once the member's state is committed. */
     public void sendConsumerHeartbeat(ConsumerHeartbeat request, Consumer<ConsumerHeartbeat.Result> callback) {
-        submitMemberRequest(
+        submitSessionRequest(
                 request.groupId(),
+                request.member(),
                 (leader, reply) -> leader.groups().processConsumerHeartbeat(request, reply),
                 ConsumerHeartbeat.Result::createFailure,
                 callback);
@@ -176,7 +180,16 @@ public final class GroupCoordinators {
                         origin,
                         request.generation(),
                         /* needsConnection= */ false),
-                (leader, reply) -> leader.offsets().commitOffsets(request, reply),
+                (leader, reply) -> leader.offsets()
+                        .commitOffsets(
+                                request,
+                                leader.groups()
+                                        .getSilenceTracker()
+                                        .recordRequest(
+                                                request.groupId(),
+                                                request.member().memberId(),
+                                                ItemErrors::createUniform,
+                                                reply)),
                 ItemErrors::createUniform,
                 callback);
     }
@@ -295,6 +308,24 @@ public final class GroupCoordinators {
         } else {
             submitRequest(groupId, request, createFailure, callback);
         }
+    }
+
+    /** For a request that renews the session of {@code member}. */
+    private <T> void submitSessionRequest(
+            String groupId,
+            MemberIdentity member,
+            BiConsumer<GroupLeadership, Consumer<T>> request,
+            Function<CoordinatorError, T> createFailure,
+            Consumer<T> callback) {
+        submitMemberRequest(
+                groupId,
+                (leader, reply) -> request.accept(
+                        leader,
+                        leader.groups()
+                                .getSilenceTracker()
+                                .recordRequest(groupId, member.memberId(), createFailure, reply)),
+                createFailure,
+                callback);
     }
 
     private <T> void submitRequest(

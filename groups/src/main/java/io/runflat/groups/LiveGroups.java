@@ -47,20 +47,26 @@ final class LiveGroups implements ConsumerGroup.Listener {
     private final SortedMap<String, LiveGroup> groups = new TreeMap<>();
     private final LogReplayer<GroupChange, GroupStore> replayer;
     private final GroupContext context;
+    private final SilenceTracker silenceTracker;
 
     /** Requires a replayer that is caught up, as do all requests. */
     LiveGroups(GroupContext context, LogReplayer<GroupChange, GroupStore> replayer) {
         this.replayer = replayer;
         this.context = context;
+        this.silenceTracker = new SilenceTracker(context);
         for (StoredGroup stored : replayer.getStore().getGroups()) {
             if (stored.hasMembers()) {
-                groups.put(
-                        stored.getId(),
-                        stored.getConsumers() == null
-                                ? createGroup(stored.getId())
-                                : createConsumerGroup(stored.getId()));
+                LiveGroup group = stored.getConsumers() == null
+                        ? createGroup(stored.getId())
+                        : createConsumerGroup(stored.getId());
+                groups.put(stored.getId(), group);
+                silenceTracker.addGroup(stored, group.resumeSessions(stored::getSilenceMs));
             }
         }
+    }
+
+    SilenceTracker getSilenceTracker() {
+        return silenceTracker;
     }
 
     @Nullable
@@ -226,6 +232,7 @@ final class LiveGroups implements ConsumerGroup.Listener {
     }
 
     void close() {
+        silenceTracker.close();
         groups.values().forEach(LiveGroup::close);
         groups.clear();
     }

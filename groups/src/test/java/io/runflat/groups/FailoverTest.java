@@ -37,11 +37,12 @@ class FailoverTest {
         int readCount = log.replicas.get(1).readCount;
 
         cluster.moveCoordinator(1);
+        assertThat(cluster.describeGroup().state()).isEqualTo(GroupState.STABLE);
+        assertThat(log.replicas.get(1).readCount).isEqualTo(readCount);
         cluster.runForMs(SESSION_TIMEOUT_MS - 1_000);
         assertThat(first.sendHeartbeat()).isEqualTo(CoordinatorError.NONE);
         assertThat(second.joinGroup().generation()).isEqualTo(1);
         assertThat(second.syncGroup().assignment()).asString(UTF_8).isEqualTo(second.memberId);
-        assertThat(log.replicas.get(1).readCount).isEqualTo(readCount);
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 5L));
         assertThat(cluster.fetchFromBroker(0).error()).isEqualTo(CoordinatorError.NOT_COORDINATOR);
     }

@@ -43,6 +43,9 @@ public final class ClusterVersion {
     /** The offsets topic may hold groups of the consumer group protocol, and the metadata their settings. */
     public static final int CONSUMER_PROTOCOL = 4;
 
+    /** The offsets topic records for how long restored members have sent no request. */
+    public static final int MEMBER_SILENCE = 4;
+
     /** The shards of a follower share one socket for the live replication from a leader. */
     public static final int MULTIPLEXED_REPLICATION = 4;
 

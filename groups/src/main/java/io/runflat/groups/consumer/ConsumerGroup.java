@@ -21,6 +21,7 @@ import io.runflat.groups.model.SyncRequest;
 import io.runflat.groups.model.SyncResult;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /** One group of the consumer group protocol on its coordinator. Owned by the shard's event loop. */
 public final class ConsumerGroup implements LiveGroup {
@@ -166,6 +168,16 @@ public final class ConsumerGroup implements LiveGroup {
             return CoordinatorError.NONE;
         }
         return member.isClassic() ? CoordinatorError.ILLEGAL_GENERATION : CoordinatorError.STALE_MEMBER_EPOCH;
+    }
+
+    @Override
+    public Map<String, Integer> resumeSessions(ToIntFunction<String> getSilenceMs) {
+        Map<String, Integer> timeoutsMs = new LinkedHashMap<>();
+        for (MemberSession session : members.getSessions()) {
+            timeoutsMs.put(
+                    session.getId(), heartbeats.resumeSession(session, getSilenceMs.applyAsInt(session.getId())));
+        }
+        return timeoutsMs;
     }
 
     @Override

@@ -245,10 +245,16 @@ final class HeartbeatProcessor {
     }
 
     void renewSession(MemberSession session) {
+        resumeSession(session, /* silenceMs= */ 0);
+    }
+
+    /** Continues a session of which {@code silenceMs} has passed. Returns the member's session timeout in ms. */
+    int resumeSession(MemberSession session, int silenceMs) {
         MemberProfile classic = session.member.profile().classic();
+        int timeoutMs = classic == null ? getSessionTimeoutMs() : classic.sessionTimeoutMs();
         session.sessionTimeout.scheduleTask(
-                classic == null ? getSessionTimeoutMs() : classic.sessionTimeoutMs(),
-                () -> removeMember(session, "its session has timed out"));
+                Math.max(timeoutMs - silenceMs, 0), () -> removeMember(session, "its session has timed out"));
+        return timeoutMs;
     }
 
     private int getSessionTimeoutMs() {

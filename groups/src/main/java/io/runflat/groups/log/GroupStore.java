@@ -7,6 +7,7 @@ import io.runflat.groups.log.LogEntry.ConsumerUpdate;
 import io.runflat.groups.log.LogEntry.Expiration;
 import io.runflat.groups.log.LogEntry.GroupChange;
 import io.runflat.groups.log.LogEntry.GroupDeletion;
+import io.runflat.groups.log.LogEntry.MemberSilence;
 import io.runflat.groups.log.LogEntry.Membership;
 import io.runflat.groups.log.LogEntry.OffsetCommit;
 import io.runflat.groups.log.LogEntry.OffsetDeletion;
@@ -89,6 +90,7 @@ public final class GroupStore implements StateMachine<GroupChange> {
                 }
             }
             case RetentionRestart restart -> group.restartRetention(restart.timeMs());
+            case MemberSilence silence -> group.recordSilence(silence);
             case GroupDeletion _ -> groups.remove(groupId);
         }
     }
@@ -102,6 +104,7 @@ public final class GroupStore implements StateMachine<GroupChange> {
                     consumers == null
                             ? List.of(group.getMembership())
                             : consumers.exportUpdates(group.getMembership()));
+            group.exportSilence().ifPresent(changes::add);
             group.getOffsets().stream()
                     .gather(Gatherers.<StoredOffset>windowFixed(OFFSETS_PER_EXPORTED_CHANGE))
                     .forEach(offsets -> changes.add(new OffsetCommit(group.getId(), offsets)));

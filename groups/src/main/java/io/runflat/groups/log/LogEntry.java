@@ -113,6 +113,15 @@ public sealed interface LogEntry {
             String groupId, int epoch, long timestampMs, List<String> removedMemberIds, List<Subscribers> subscribers)
             implements GroupChange {}
 
+    /**
+     * For how long coordinators have received no request from each of these stored members. A duration of 0 clears it.
+     * Since cluster version 4.
+     */
+    @WireTag(46)
+    record MemberSilence(String groupId, List<SilentMember> members) implements GroupChange {}
+
+    record SilentMember(String memberId, int durationMs) {}
+
     record Subscribers(Subscription subscription, List<ConsumerMember> members) {}
 
     record StoredMember(MemberIdentity identity, MemberProfile profile, byte[] assignment) {}

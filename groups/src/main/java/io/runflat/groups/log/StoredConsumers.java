@@ -31,6 +31,10 @@ public final class StoredConsumers {
         return Collections.unmodifiableCollection(entries.values());
     }
 
+    boolean hasMember(String memberId) {
+        return entries.containsKey(memberId);
+    }
+
     long getHeapBytes() {
         return memberBytes + subscriptions.getHeapBytes();
     }

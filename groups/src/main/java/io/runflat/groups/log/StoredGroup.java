@@ -5,9 +5,11 @@ import io.runflat.common.PartitionId;
 import io.runflat.groups.log.LogEntry.ConsumerUpdate;
 import io.runflat.groups.log.LogEntry.Expiration;
 import io.runflat.groups.log.LogEntry.ExpiredOffset;
+import io.runflat.groups.log.LogEntry.MemberSilence;
 import io.runflat.groups.log.LogEntry.Membership;
 import io.runflat.groups.log.LogEntry.OffsetCommit;
 import io.runflat.groups.log.LogEntry.OffsetDeletion;
+import io.runflat.groups.log.LogEntry.SilentMember;
 import io.runflat.groups.log.LogEntry.StaticMemberBinding;
 import io.runflat.groups.log.LogEntry.StoredMember;
 import io.runflat.groups.log.LogEntry.StoredOffset;
@@ -16,7 +18,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +31,7 @@ public final class StoredGroup {
     public static final String CONSUMER_PROTOCOL_TYPE = "consumer";
 
     private final NavigableMap<PartitionId, StoredOffset> offsets = new TreeMap<>();
+    private final Map<String, Integer> silenceMsByMember = new TreeMap<>();
     private Membership membership;
     private @Nullable StoredConsumers consumers;
     private long heapBytes;
@@ -58,6 +64,11 @@ public final class StoredGroup {
     public boolean hasMembers() {
         return !membership.members().isEmpty()
                 || (consumers != null && !consumers.getEntries().isEmpty());
+    }
+
+    /** See {@link MemberSilence}. */
+    public int getSilenceMs(String memberId) {
+        return silenceMsByMember.getOrDefault(memberId, 0);
     }
 
     public Collection<StoredOffset> getOffsets() {
@@ -109,6 +120,7 @@ public final class StoredGroup {
     void setClassicMembership(Membership classic) {
         consumers = null;
         setMembership(classic);
+        removeSilenceOfFormerMembers();
     }
 
     void applyConsumerUpdate(ConsumerUpdate update) {
@@ -118,6 +130,31 @@ public final class StoredGroup {
             consumers = new StoredConsumers();
         }
         consumers.applyUpdate(update);
+        removeSilenceOfFormerMembers();
+    }
+
+    void recordSilence(MemberSilence silence) {
+        silence.members().forEach(member -> silenceMsByMember.put(member.memberId(), member.durationMs()));
+        silenceMsByMember.values().removeIf(durationMs -> durationMs <= 0);
+        removeSilenceOfFormerMembers();
+    }
+
+    Optional<MemberSilence> exportSilence() {
+        List<SilentMember> members = silenceMsByMember.entrySet().stream()
+                .map(entry -> new SilentMember(entry.getKey(), entry.getValue()))
+                .toList();
+        return members.isEmpty() ? Optional.empty() : Optional.of(new MemberSilence(getId(), members));
+    }
+
+    private void removeSilenceOfFormerMembers() {
+        if (!silenceMsByMember.isEmpty()) {
+            Set<String> classicIds = membership.members().stream()
+                    .map(member -> member.identity().memberId())
+                    .collect(Collectors.toSet());
+            silenceMsByMember
+                    .keySet()
+                    .removeIf(id -> !classicIds.contains(id) && (consumers == null || !consumers.hasMember(id)));
+        }
     }
 
     private void setMembership(Membership membership) {

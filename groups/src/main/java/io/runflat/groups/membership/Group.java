@@ -16,12 +16,14 @@ import io.runflat.groups.model.MemberIdentity;
 import io.runflat.groups.model.SyncRequest;
 import io.runflat.groups.model.SyncResult;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,6 +118,16 @@ public final class Group implements LiveGroup {
         }
         rebalancer.removeMembers(List.copyOf(leaving), "left");
         return new ItemErrors<>(CoordinatorError.NONE, rejected);
+    }
+
+    @Override
+    public Map<String, Integer> resumeSessions(ToIntFunction<String> getSilenceMs) {
+        Map<String, Integer> timeoutsMs = new LinkedHashMap<>();
+        for (Member member : members.getAll()) {
+            member.resumeSession(getSilenceMs.applyAsInt(member.getId()));
+            timeoutsMs.put(member.getId(), member.getProfile().sessionTimeoutMs());
+        }
+        return timeoutsMs;
     }
 
     @Override

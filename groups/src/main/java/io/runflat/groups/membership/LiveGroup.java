@@ -11,8 +11,10 @@ import io.runflat.groups.model.MemberIdentity;
 import io.runflat.groups.model.SyncRequest;
 import io.runflat.groups.model.SyncResult;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /** A group on its coordinator, in either protocol. Owned by the shard's event loop. */
 public interface LiveGroup {
@@ -30,6 +32,12 @@ public interface LiveGroup {
 
     /** An identity without a member ID names a static member by its instance ID. */
     ItemErrors<MemberIdentity> processLeave(List<MemberIdentity> identities);
+
+    /**
+     * Shortens the first session of each restored member by {@code getSilenceMs} of its ID. Returns their session
+     * timeouts in ms.
+     */
+    Map<String, Integer> resumeSessions(ToIntFunction<String> getSilenceMs);
 
     /** Checks the sender of an offset commit. */
     CoordinatorError admitCommit(CommitRequest request);

@@ -103,7 +103,16 @@ final class Member {
 
     /** A member cannot send heartbeats while it waits for a response, so its session does not expire then. */
     void renewSession() {
-        sessionTimeout.scheduleTask(inFirstJoin ? FIRST_JOIN_TIMEOUT_MS : profile.sessionTimeoutMs(), () -> {
+        scheduleExpiry(inFirstJoin ? FIRST_JOIN_TIMEOUT_MS : profile.sessionTimeoutMs());
+    }
+
+    /** Continues a session of which {@code silenceMs} has passed on earlier coordinators. */
+    void resumeSession(int silenceMs) {
+        scheduleExpiry(Math.max(profile.sessionTimeoutMs() - silenceMs, 0));
+    }
+
+    private void scheduleExpiry(int delayMs) {
+        sessionTimeout.scheduleTask(delayMs, () -> {
             if (inFirstJoin || (joinCallback == null && syncCallback == null)) {
                 onExpired.accept(this);
             }

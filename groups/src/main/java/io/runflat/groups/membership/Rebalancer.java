@@ -60,7 +60,7 @@ final class Rebalancer {
     /** The last membership whose write has started. */
     private Membership lastMembership;
 
-    /** Continues from {@code stored}, with a fresh session for each member. */
+    /** Continues from {@code stored}, with a whole session for each member until {@link Member#resumeSession}. */
     Rebalancer(Membership stored, GroupContext context, Runnable onUnused) {
         this.groupId = stored.groupId();
         this.context = context;
