@@ -85,3 +85,10 @@ which were not analyzed. Without live traffic the first machines copied 217 MB/s
 all copies, one request at a time. A log of 24 partitions took 23 to 33 s for about 4 GB, with a long tail on its largest partition. [Today's figures](../docs/substitutes.md#measurements) have more runs.
 
 Learning the threshold from false alarms at the minimum rate was considered and not built: it needs a decay time, and a backfill of hours would have to sink to the minimum to learn.
+
+## An overloaded network
+
+On [60 brokers](decisions/where-the-time-goes.md), live traffic alone made the round trip to a follower about 38 ms. Half of that baseline was then allowed on top, and a replay ran at 49 MB/s per broker while the typical latency rose from 123 to 215 ms.
+A share of the baseline gives the most to background work when live traffic can least afford it. The allowed delay now also ends at a total of 9 ms, about the latency goal, and is never below 0.8 ms. Baselines up to 6 ms are treated as before.
+
+In a model with a round trip of 36 ms, to which each MB/s adds 0.3 ms, the replay fell from 68 to 15 MB/s. A steady round trip of 60 ms leaves the work unlimited. The cost: on machines that are both this slow and noisy, a backfill stays near 8 MB/s.

@@ -37,6 +37,11 @@ final class CongestionController {
 
     private static final double ADDED_DELAY_PER_BASELINE = 0.5;
     /**
+     * At this delay a commit takes about 36 ms, which uses up the latency goal. The share of the baseline applies only
+     * below it, because an overloaded broker would otherwise allow the most.
+     */
+    private static final double MAX_TARGET_DELAY_MS = 9;
+    /**
      * A reduction follows this long at twice the allowed added delay, or on a quiet machine one disk pause of about 45
      * ms.
      */
@@ -147,7 +152,8 @@ final class CongestionController {
         if (averageDelayMs < baselineDelayMs || isAtMinimum(nowNanos)) {
             baselineDelayMs += gain / 2 * (averageDelayMs - baselineDelayMs);
         }
-        double allowedMs = Math.max(ADDED_DELAY_MS, ADDED_DELAY_PER_BASELINE * baselineDelayMs);
+        double headroomMs = Math.min(ADDED_DELAY_PER_BASELINE * baselineDelayMs, MAX_TARGET_DELAY_MS - baselineDelayMs);
+        double allowedMs = Math.max(ADDED_DELAY_MS, headroomMs);
         double excessRatio = (delayMs - baselineDelayMs - allowedMs) / allowedMs;
         excessSeconds =
                 isIdle(nowNanos) ? 0 : Math.clamp(excessSeconds + excessRatio * weightSeconds, 0, MAX_EXCESS_SECONDS);

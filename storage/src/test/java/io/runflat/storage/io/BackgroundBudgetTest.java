@@ -144,6 +144,26 @@ final class BackgroundBudgetTest {
         assertThat(budget.getLimit().reason()).isEqualTo(Reason.PEER_DELAY);
     }
 
+    /** The model: live traffic alone makes the round trip 36 ms, and each MB/s of the work adds 0.3 ms. */
+    @Test
+    void replayYieldsToANetworkThatLiveTrafficSaturates() {
+        probe.setPeerDelaySource(() -> 36 * MILLISECOND);
+        startAppends(100);
+        for (int step = 0; step < 600; step++) {
+            int mbPerSecond = 10 * runWork(100, WorkClass.REPLAY);
+            probe.setPeerDelaySource(() -> 36 * MILLISECOND + mbPerSecond * 300_000L);
+        }
+        assertThat(grantCount / 60).as("MB/s").isBetween(7, 30);
+    }
+
+    @Test
+    void longRoundTripThatTheWorkDoesNotRaiseLeavesItFast() {
+        probe.setPeerDelaySource(() -> 60 * MILLISECOND);
+        startAppends(100);
+        runWork(20_000, WorkClass.BACKFILL);
+        assertThat(runWork(1_000, WorkClass.BACKFILL)).isGreaterThan(500);
+    }
+
     @Test
     void delayThatPrecedesTheWorkIsNotChargedToIt() {
         startAppends(3_000);
