@@ -24,12 +24,16 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
 import io.runflat.storage.StorageConfig;
 import io.runflat.storage.directory.DataDirectories;
+import io.runflat.storage.remote.RemoteConfig;
+import io.runflat.storage.remote.RemoteStorage;
+import io.runflat.storage.remote.StoreClient;
 import io.runflat.testkit.ControllerClocks;
 import io.runflat.testkit.SimulatedEventLoop;
 import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.SimulationScheduler;
 import io.runflat.testkit.file.SimulatedFileSystem;
 import io.runflat.testkit.network.SimulatedNetwork;
+import io.runflat.testkit.store.SimulatedObjectStore;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
@@ -111,6 +115,7 @@ final class TestBroker {
     private SimulatedEventLoop shardLoop;
     SimulatedEventLoop compactionLoop;
     private ReplicaManager manager;
+    private SimulatedObjectStore objectStore;
 
     static final class AppendResult {
         PartitionError error;
@@ -163,11 +168,33 @@ final class TestBroker {
                 controller,
                 new CompactionWorker(compactionLoop, new TestRecordFilter(), keyMapBytes, id),
                 clusterClock);
+        if (objectStore != null) {
+            connectObjectStore(objectStore);
+        }
         shardLoop.schedulePeriodic(HEARTBEAT_INTERVAL_MS, () -> {
             if (renewsLease) {
                 grantLease(LEASE_MS);
             }
         });
+    }
+
+    /** Also applies to later starts. */
+    void connectObjectStore(SimulatedObjectStore store) {
+        objectStore = store;
+        RemoteStorage remote = new RemoteStorage(
+                store.createClient(process),
+                RemoteConfig.SMALL,
+                process.createLoop("remote"),
+                process.getAllocator(),
+                process,
+                scheduler.createRandom());
+        remote.getClient().setCluster("cluster", 1, 1L);
+        scheduler.runUntilComplete(remote.getClient().putMarker(StoreClient.formatIdentityKey(1)));
+        manager.setRemoteStores(remote::createShard);
+    }
+
+    long getUploadBacklogBytes() {
+        return manager.getUploadBacklogBytes();
     }
 
     private DataDirectory openDirectory(String path, SimulatedEventLoop directoryWalLoop) {

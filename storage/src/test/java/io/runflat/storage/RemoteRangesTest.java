@@ -75,14 +75,14 @@ final class RemoteRangesTest {
     @Test
     void fullDiskEvictsUploadedSegmentsAndNoOthers() {
         source.getRanges().getRemote().setLocalRetention(UNLIMITED, UNLIMITED);
-        adoptHead(source, 150, 0);
+        adoptHead(source, 140, 0);
         storage.scheduler.runForMs(SETTLE_MS);
         assertThat(source.getRanges().findRemoteRange(0)).isNull();
 
         storage.fileSystem.setFull(true);
         storage.scheduler.runForMs(SETTLE_MS);
-        assertThat(source.getRanges().findRemoteRange(0).endOffset()).isBetween(120L, 150L);
-        storage.assertLogEndsWith(source, batches.subList(150, 300));
+        assertThat(source.getRanges().findRemoteRange(0).endOffset()).isEqualTo(120);
+        storage.assertLogEndsWith(source, batches.subList(120, 300));
     }
 
     @Test
