@@ -1,5 +1,6 @@
 package io.runflat.controller;
 
+import io.runflat.common.TransactionalProducerIds;
 import io.runflat.control.log.CommittedMetadata;
 import io.runflat.control.log.MetadataWriter;
 import io.runflat.control.log.VersionStamp;
@@ -79,7 +80,8 @@ final class LossAcceptance {
         if (state.getNextProducerId() >= AllocateProducerIdsRequest.MIN_PRODUCER_ID) {
             // The random part separates this acceptance from lost ones that started from the same metadata.
             long skippedIdCount = PRODUCER_ID_MARGIN
-                    + random.nextLong((Long.MAX_VALUE - state.getNextProducerId()) / PRODUCER_ID_RANGE_DIVISOR);
+                    + random.nextLong((TransactionalProducerIds.LOWEST_ID - state.getNextProducerId())
+                            / PRODUCER_ID_RANGE_DIVISOR);
             writer.writeRecord(new MetadataRecord.NextProducerId(state.getNextProducerId() + skippedIdCount));
         }
         // Replicas, ISRs and elections may be outdated, so a recovery election compares the logs on all brokers.

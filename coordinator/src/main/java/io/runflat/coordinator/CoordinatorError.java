@@ -53,5 +53,29 @@ public enum CoordinatorError {
     @WireTag(21)
     UNRELEASED_INSTANCE_ID,
     @WireTag(22)
-    UNSUPPORTED_VERSION
+    UNSUPPORTED_VERSION,
+    @WireTag(23)
+    PRODUCER_FENCED,
+    @WireTag(24)
+    INVALID_PRODUCER_ID_MAPPING,
+    @WireTag(25)
+    INVALID_TXN_STATE,
+    @WireTag(26)
+    INVALID_TRANSACTION_TIMEOUT,
+    /** The request has waited too long for the delivery of earlier decisions. It may have taken effect. */
+    @WireTag(27)
+    CONCURRENT_TRANSACTIONS,
+    @WireTag(28)
+    TRANSACTION_ABORTABLE,
+    /** The request would exceed {@code transaction.memory.bytes}. Nothing was written. */
+    @WireTag(29)
+    POLICY_VIOLATION,
+    @WireTag(30)
+    TRANSACTIONAL_ID_NOT_FOUND,
+    /** Only the protocol front end returns this. */
+    @WireTag(31)
+    TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
+    /** The request may be a delayed duplicate. The front end closes the connection, and a live client repeats it. */
+    @WireTag(32)
+    NETWORK_EXCEPTION
 }

@@ -8,6 +8,8 @@ import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shard;
 import io.runflat.storage.OffsetRange;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -44,8 +46,12 @@ public final class CoordinatorRuntime<C, S extends StateMachine<C>, L extends Le
 
     private record Term<C, L>(int leaderEpoch, L leadership, LogTrimmer<C> trimmer) {}
 
+    private record LoadWaiter(long deadlineMs, Runnable task) {}
+
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorRuntime.class);
     private static final long READ_RETRY_DELAY_MS = 1_000;
+    private static final long MAX_LOAD_WAIT_MS = 1_000;
+    private static final long LOAD_POLL_INTERVAL_MS = 2;
 
     private final CoordinatorConfig config;
     private final Shard shard;
@@ -58,6 +64,7 @@ public final class CoordinatorRuntime<C, S extends StateMachine<C>, L extends Le
     private final LogWriter<C> writer;
     private final LeadershipBarrier barrier;
     private final ConfirmedResponses replies;
+    private final Queue<LoadWaiter> loadWaiters = new ArrayDeque<>();
     private @Nullable Term<C, L> term;
 
     private boolean refreshScheduled;
@@ -123,6 +130,29 @@ public final class CoordinatorRuntime<C, S extends StateMachine<C>, L extends Le
     /** Replays the log, and returns {@link CoordinatorError#NONE} if this replica can then write. */
     public CoordinatorError checkCoordinator() {
         return refreshState() && term != null ? CoordinatorError.NONE : getRejectionError();
+    }
+
+    /** Runs {@code task} inline, unless this replica is about to coordinate. It then waits for that, for up to 1 s. */
+    public void runAfterLoad(Runnable task) {
+        if (checkCoordinator() != CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS) {
+            task.run();
+            return;
+        }
+        loadWaiters.add(new LoadWaiter(loop.getClock().getMonotonicMs() + MAX_LOAD_WAIT_MS, task));
+        if (loadWaiters.size() == 1) {
+            loop.scheduleMs(LOAD_POLL_INTERVAL_MS, this::runLoadWaiters);
+        }
+    }
+
+    private void runLoadWaiters() {
+        boolean isLoading = checkCoordinator() == CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS;
+        long nowMs = loop.getClock().getMonotonicMs();
+        while (!loadWaiters.isEmpty() && (!isLoading || loadWaiters.element().deadlineMs() <= nowMs)) {
+            loop.execute(loadWaiters.remove().task());
+        }
+        if (!loadWaiters.isEmpty()) {
+            loop.scheduleMs(LOAD_POLL_INTERVAL_MS, this::runLoadWaiters);
+        }
     }
 
     /** Runs exactly one of the two arguments, inline, and without a confirmation of the leadership. */

@@ -9,6 +9,8 @@ import io.runflat.coordinator.Entry.SnapshotChunk;
 import io.runflat.replication.Partition;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.ReadStatus;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +53,7 @@ public final class LogReplayer<C, S extends StateMachine<C>> {
     private final Partition partition;
     private final EntryFormat<C> format;
     private final Supplier<S> storeFactory;
-    private @Nullable Listener<C> listener;
+    private final List<Listener<C>> listeners = new ArrayList<>();
     private S store;
     private long nextOffset;
     private boolean searchingSnapshot;
@@ -60,6 +62,7 @@ public final class LogReplayer<C, S extends StateMachine<C>> {
     private long snapshotBytes;
     private long bytesSinceSnapshot;
     private boolean snapshotLost;
+    private boolean rangeSkipped;
     private long reportedFailureOffset = -1;
 
     LogReplayer(Partition partition, EntryFormat<C> format, Supplier<S> storeFactory) {
@@ -69,8 +72,13 @@ public final class LogReplayer<C, S extends StateMachine<C>> {
         this.store = storeFactory.get();
     }
 
-    public void setListener(Listener<C> listener) {
-        this.listener = listener;
+    public void addListener(Listener<C> listener) {
+        listeners.add(listener);
+    }
+
+    /** Returns whether the replay has skipped changes that other nodes may have acted on, since the last snapshot. */
+    public boolean hasLostChanges() {
+        return snapshotLost || rangeSkipped;
     }
 
     /** Complete only while {@link #replayStep} returns {@link Progress#CAUGHT_UP}. A later step may replace it. */
@@ -111,6 +119,7 @@ public final class LogReplayer<C, S extends StateMachine<C>> {
         snapshotBytes = 0;
         bytesSinceSnapshot = 0;
         snapshotLost = false;
+        rangeSkipped = false;
     }
 
     /** Applies the remaining log to an empty store. For a leader whose snapshot was lost in a forced election. */
@@ -124,6 +133,7 @@ public final class LogReplayer<C, S extends StateMachine<C>> {
     OffsetRange skipLostRange() {
         OffsetRange range = Objects.requireNonNull(partition.findLostRange(nextOffset));
         nextOffset = range.endOffset();
+        rangeSkipped = true;
         return range;
     }
 
@@ -186,9 +196,7 @@ public final class LogReplayer<C, S extends StateMachine<C>> {
 
     private void applyChange(Change<C> change) {
         store.applyChange(change.change());
-        if (listener != null) {
-            listener.onChangeApplied(change);
-        }
+        listeners.forEach(listener -> listener.onChangeApplied(change));
     }
 
     private void applyChunk(SnapshotChunk<C> chunk, int size) {
@@ -215,14 +223,13 @@ public final class LogReplayer<C, S extends StateMachine<C>> {
         snapshotBytes = snapshot.sizeBytes;
         bytesSinceSnapshot = 0;
         snapshotLost = false;
+        rangeSkipped = false;
         if (searchingSnapshot) {
             CodeProbes.recordHit("coordinator.snapshot_loaded");
             searchingSnapshot = false;
             store = snapshot.store;
             nextOffset = snapshot.offset;
-            if (listener != null) {
-                listener.onSnapshotLoaded();
-            }
+            listeners.forEach(Listener::onSnapshotLoaded);
         }
     }
 

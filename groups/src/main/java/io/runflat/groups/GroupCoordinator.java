@@ -1,5 +1,7 @@
 package io.runflat.groups;
 
+import io.runflat.common.PartitionId;
+import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.coordinator.CoordinatorConfig;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.coordinator.CoordinatorRuntime;
@@ -7,21 +9,35 @@ import io.runflat.groups.log.GroupEntryFormat;
 import io.runflat.groups.log.GroupStore;
 import io.runflat.groups.log.LogEntry.GroupChange;
 import io.runflat.groups.log.LogEntry.StoredOffset;
+import io.runflat.groups.log.PendingOffsetStore;
 import io.runflat.groups.log.StoredGroup;
 import io.runflat.groups.membership.GroupContext;
+import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupOffsets;
 import io.runflat.groups.model.GroupPosition;
+import io.runflat.groups.model.ItemErrors;
+import io.runflat.groups.model.TransactionalCommitRequest;
+import io.runflat.groups.transaction.OffsetParticipant;
+import io.runflat.groups.transaction.StableOffsetFetch;
+import io.runflat.groups.transaction.TransactionContext;
+import io.runflat.groups.transaction.TransactionCoordinator;
+import io.runflat.groups.transaction.TransactionStarts;
+import io.runflat.groups.transaction.TransactionalCommit;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;
+import io.runflat.replication.transaction.TransactionRequest;
+import io.runflat.replication.transaction.TransactionResponse;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
-/** The groups of one local replica of the offsets topic. Owned by the shard's event loop. */
+/** The groups and transactions of one local replica of the offsets topic. Owned by the shard's event loop. */
 final class GroupCoordinator implements CoordinatorRuntime.Service<GroupStore, GroupLeadership> {
     private final GroupConfig config;
     private final GroupEnvironment environment;
@@ -29,7 +45,10 @@ final class GroupCoordinator implements CoordinatorRuntime.Service<GroupStore, G
     private final RandomGenerator random;
     private final GroupMemory.Reservation storeMemory;
     private final CoordinatorRuntime<GroupChange, GroupStore, GroupLeadership> runtime;
+    private final GroupMemory.Reservation transactionMemory;
     private final LateCommitFilter lateCommits;
+    private final TransactionContext transactions;
+    private final TransactionStarts transactionStarts;
     private Runnable closeListener = () -> {};
 
     GroupCoordinator(GroupEnvironment environment, Shard shard, Partition partition, RandomGenerator random) {
@@ -47,7 +66,19 @@ final class GroupCoordinator implements CoordinatorRuntime.Service<GroupStore, G
                 this);
         this.lateCommits = new LateCommitFilter(
                 shard.getLoop(), runtime.getReplayer(), runtime::checkCoordinator, config.commitTimeoutMs());
-        runtime.getReplayer().setListener(lateCommits);
+        this.transactionMemory = environment.transactionMemory().reserveBytes(0);
+        this.transactions = new TransactionContext(
+                config,
+                environment.transactionMemory(),
+                shard,
+                partition,
+                runtime,
+                environment.transactionRouter(),
+                environment.clock(),
+                random);
+        this.transactionStarts = new TransactionStarts(transactions);
+        runtime.getReplayer().addListener(lateCommits);
+        runtime.getReplayer().addListener(transactionStarts);
         runtime.getWriter().setChangeListener(lateCommits::recordAppend);
     }
 
@@ -79,10 +110,53 @@ final class GroupCoordinator implements CoordinatorRuntime.Service<GroupStore, G
                 error -> callback.accept(createFailure.apply(error)));
     }
 
-    void fetchOffsets(String groupId, Consumer<GroupOffsets> callback) {
+    /** See {@link CoordinatorRuntime#runAfterLoad}. */
+    void runAfterLoad(Runnable task) {
+        runtime.runAfterLoad(task);
+    }
+
+    /** Waits briefly for the pending offsets of the partitions that match {@code requiresStable}. */
+    void fetchOffsets(String groupId, Predicate<PartitionId> requiresStable, Consumer<GroupOffsets> callback) {
         runtime.readStore(
-                store -> callback.accept(store.getOffsets(groupId)),
+                _ -> StableOffsetFetch.fetchOffsets(transactions, groupId, requiresStable, callback),
                 error -> callback.accept(GroupOffsets.createFailure(error)));
+    }
+
+    void commitTransactionalOffsets(
+            TransactionalCommitRequest request, RequestOrigin origin, Consumer<ItemErrors<PartitionId>> callback) {
+        CommitRequest commit = request.commit();
+        // The member is validated in the task of the write, so that a later owner's fetch finds the offsets pending.
+        TransactionalCommit.OffsetWriter writer = (number, onWritten) -> respondToWrite(
+                LateCommitFilter.Write.createCommit(commit, origin, /* needsConnection= */ true),
+                (leader, reply) -> leader.offsets()
+                        .commitPendingOffsets(
+                                commit, new PendingOffsetStore.Transaction(request.producer(), number), reply),
+                ItemErrors::createUniform,
+                onWritten);
+        runtime.runAfterLoad(() -> runtime.runAsLeader(
+                _ -> TransactionalCommit.startCommit(
+                        transactions,
+                        Objects.requireNonNull(
+                                OffsetsTopic.findPartitionId(shard.getImage(), request.transactionalId())),
+                        request,
+                        writer,
+                        callback),
+                error -> callback.accept(ItemErrors.createUniform(error))));
+    }
+
+    void handleTransactionRequest(TransactionRequest request, Consumer<TransactionResponse> callback) {
+        runtime.runAfterLoad(() -> runtime.runAsLeader(
+                leader -> {
+                    switch (request) {
+                        case TransactionRequest.RegisterParticipant registration ->
+                            leader.transactions().registerParticipant(registration, callback);
+                        case TransactionRequest.QueryTransaction query ->
+                            leader.transactions().queryTransaction(query, callback);
+                        case TransactionRequest.ApplyDecision decision ->
+                            leader.participant().applyDecision(decision, callback);
+                    }
+                },
+                _ -> callback.accept(TransactionResponse.RETRY)));
     }
 
     /** Appends committed offsets to {@code positions}, up to the size {@code maxCount}, if this replica coordinates. */
@@ -129,21 +203,29 @@ final class GroupCoordinator implements CoordinatorRuntime.Service<GroupStore, G
                         runtime.getReplayer(),
                         runtime.getWriter(),
                         groups),
+                new TransactionCoordinator(transactions, transactionStarts),
+                new OffsetParticipant(transactions),
                 shard.getLoop()
                         .schedulePeriodic(
                                 config.retentionCheckIntervalMs(),
                                 () -> runtime.runAsLeader(
-                                        leader -> leader.offsets().expireOffsets(), _ -> {})));
+                                        leader -> {
+                                            leader.offsets().expireOffsets();
+                                            leader.transactions().expireProducers();
+                                        },
+                                        _ -> {})));
     }
 
     @Override
     public void onStoreResized(long heapBytes) {
         storeMemory.setBytes(heapBytes);
+        transactionMemory.setBytes(transactions.getStore().getTransactions().getHeapBytes());
     }
 
     @Override
     public void onClosed() {
         storeMemory.releaseBytes();
+        transactionMemory.releaseBytes();
         closeListener.run();
     }
 }

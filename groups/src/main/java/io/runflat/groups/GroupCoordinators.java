@@ -31,6 +31,7 @@ import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
+import io.runflat.replication.transaction.TransactionRouter;
 import io.runflat.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,12 +56,19 @@ public final class GroupCoordinators {
     private final GroupLister lister;
     private final LogStartLookup logStarts;
     private final List<ShardCoordinators> coordinatorsByShard = new ArrayList<>();
+    private final CoordinatorRouter router;
+    private final GroupMemory transactionMemory;
+    private final TransactionCoordinators transactions;
 
     private GroupCoordinators(
             int brokerId, GroupConfig config, Shards shards, Transport transport, OffsetsTopic offsetsTopic) {
         this.shards = shards;
         this.offsetsTopic = offsetsTopic;
-        this.memory = new GroupMemory(config.memoryBytes());
+        this.memory = GroupMemory.createForGroups(config.memoryBytes());
+        this.router = new CoordinatorRouter(shards, coordinatorsByShard);
+        this.transactionMemory =
+                GroupMemory.createForTransactions(config.transactions().memoryBytes());
+        this.transactions = new TransactionCoordinators(brokerId, router, offsetsTopic, transactionMemory);
         this.lister = new GroupLister(brokerId, shards, transport, this::listPartition, config.commitTimeoutMs());
         this.logStarts = new LogStartLookup(brokerId, shards, transport);
     }
@@ -75,6 +83,7 @@ public final class GroupCoordinators {
             GroupConfig config,
             TopicDefaults topicDefaults,
             Shards shards,
+            TransactionRouter transactionRouter,
             Transport transport,
             ControllerChannel controller,
             ClusterClock clock,
@@ -82,8 +91,14 @@ public final class GroupCoordinators {
             RandomGenerator random) {
         GroupCoordinators result = new GroupCoordinators(
                 brokerId, config, shards, transport, new OffsetsTopic(config, topicDefaults, shards, controller));
-        GroupEnvironment environment =
-                new GroupEnvironment(config, result.memory, shards::hasLease, clock, assignorLoop);
+        GroupEnvironment environment = new GroupEnvironment(
+                config,
+                result.memory,
+                result.transactionMemory,
+                transactionRouter,
+                shards::hasLease,
+                clock,
+                assignorLoop);
         for (Shard shard : shards.getShards()) {
             ShardCoordinators coordinators =
                     new ShardCoordinators(environment, shard, new SplittableRandom(random.nextLong()));
@@ -92,7 +107,12 @@ public final class GroupCoordinators {
         }
         result.lister.registerService();
         result.logStarts.registerService();
+        transactionRouter.setOffsetsTopicHandler(result.transactions::handleRequest);
         return result;
+    }
+
+    public TransactionCoordinators getTransactions() {
+        return transactions;
     }
 
     /** The estimated heap that counts against {@code group.memory.bytes}. */
@@ -130,7 +150,7 @@ public final class GroupCoordinators {
      * wait.
      */
     public void runAfterRequests(String groupId, Runnable callback) {
-        routeRequest(groupId, _ -> callback.run(), _ -> callback.run());
+        router.routeRequest(groupId, _ -> callback.run(), _ -> callback.run());
     }
 
     public void sendHeartbeat(
@@ -173,13 +193,7 @@ public final class GroupCoordinators {
     /** Completes once the accepted offsets are committed, which they are atomically. */
     public void commitOffsets(CommitRequest request, RequestOrigin origin, Consumer<ItemErrors<PartitionId>> callback) {
         submitWrite(
-                new Write(
-                        request.groupId(),
-                        OffsetResources.createCommit(
-                                request.groupId(), request.offsets().keySet()),
-                        origin,
-                        request.generation(),
-                        /* needsConnection= */ false),
+                Write.createCommit(request, origin, /* needsConnection= */ false),
                 (leader, reply) -> leader.offsets()
                         .commitOffsets(
                                 request,
@@ -196,9 +210,13 @@ public final class GroupCoordinators {
 
     /** Returns only committed offsets, and reflects every write that was acknowledged before this call. */
     public void fetchOffsets(String groupId, Consumer<GroupOffsets> callback) {
-        routeRequest(
+        fetchOffsets(groupId, _ -> false, callback);
+    }
+
+    private void fetchOffsets(String groupId, Predicate<PartitionId> requiresStable, Consumer<GroupOffsets> callback) {
+        router.routeRequest(
                 groupId,
-                coordinator -> coordinator.fetchOffsets(groupId, callback),
+                coordinator -> coordinator.fetchOffsets(groupId, requiresStable, callback),
                 error -> callback.accept(GroupOffsets.createFailure(error)));
     }
 
@@ -206,10 +224,15 @@ public final class GroupCoordinators {
      * Like {@link #fetchOffsets}, but replaces each requested position in a deleted topic with the log start of its
      * successor. It fails retriably if a partition's leader returns no committed log start, because a consumer can skip
      * records from any other offset.
+     *
+     * @param requiresStable whether to wait briefly for pending offsets, and to report those that remain
      */
     public void fetchValidatedOffsets(
-            String groupId, Predicate<PartitionId> isRequested, Consumer<GroupOffsets> callback) {
-        fetchOffsets(groupId, offsets -> {
+            String groupId,
+            Predicate<PartitionId> isRequested,
+            boolean requiresStable,
+            Consumer<GroupOffsets> callback) {
+        fetchOffsets(groupId, requiresStable ? isRequested : _ -> false, offsets -> {
             List<PartitionId> partitionIds =
                     offsets.predecessorPartitions().stream().filter(isRequested).toList();
             if (partitionIds.isEmpty()) {
@@ -245,7 +268,8 @@ public final class GroupCoordinators {
             RequestOrigin origin,
             Consumer<ItemErrors<PartitionId>> callback) {
         if (groupId.isEmpty()) {
-            rejectRequest(CoordinatorError.INVALID_GROUP_ID, error -> callback.accept(ItemErrors.createUniform(error)));
+            router.rejectRequest(
+                    CoordinatorError.INVALID_GROUP_ID, error -> callback.accept(ItemErrors.createUniform(error)));
             return;
         }
         submitWrite(
@@ -304,7 +328,8 @@ public final class GroupCoordinators {
             Function<CoordinatorError, T> createFailure,
             Consumer<T> callback) {
         if (groupId.isEmpty()) {
-            rejectRequest(CoordinatorError.INVALID_GROUP_ID, error -> callback.accept(createFailure.apply(error)));
+            router.rejectRequest(
+                    CoordinatorError.INVALID_GROUP_ID, error -> callback.accept(createFailure.apply(error)));
         } else {
             submitRequest(groupId, request, createFailure, callback);
         }
@@ -342,8 +367,8 @@ public final class GroupCoordinators {
             BiConsumer<GroupLeadership, Consumer<T>> request,
             Function<CoordinatorError, T> createFailure,
             Consumer<T> callback) {
-        long arrivalNanos = shards.getShards().getFirst().getLoop().getClock().getMonotonicNanos();
-        routeToPartition(
+        long arrivalNanos = router.getNowNanos();
+        router.routeToPartition(
                 partitionId,
                 coordinator -> coordinator.respondToRequest(arrivalNanos, request, createFailure, callback),
                 error -> callback.accept(createFailure.apply(error)));
@@ -354,38 +379,9 @@ public final class GroupCoordinators {
             BiConsumer<GroupLeadership, Consumer<T>> request,
             Function<CoordinatorError, T> createFailure,
             Consumer<T> callback) {
-        routeRequest(
+        router.routeRequest(
                 write.groupId(),
                 coordinator -> coordinator.respondToWrite(write, request, createFailure, callback),
                 error -> callback.accept(createFailure.apply(error)));
-    }
-
-    private void routeRequest(
-            String groupId, Consumer<GroupCoordinator> request, Consumer<CoordinatorError> onRejected) {
-        routeToPartition(OffsetsTopic.findPartitionId(shards.getImage(), groupId), request, onRejected);
-    }
-
-    private void routeToPartition(
-            @Nullable PartitionId partitionId,
-            Consumer<GroupCoordinator> request,
-            Consumer<CoordinatorError> onRejected) {
-        if (partitionId == null) {
-            rejectRequest(CoordinatorError.NOT_COORDINATOR, onRejected);
-            return;
-        }
-        Shard shard = shards.getShard(partitionId);
-        shard.getLoop().execute(() -> {
-            GroupCoordinator coordinator =
-                    coordinatorsByShard.get(shard.getIndex()).findCoordinator(partitionId);
-            if (coordinator == null) {
-                onRejected.accept(CoordinatorError.NOT_COORDINATOR);
-            } else {
-                request.accept(coordinator);
-            }
-        });
-    }
-
-    private void rejectRequest(CoordinatorError error, Consumer<CoordinatorError> onRejected) {
-        shards.getShards().getFirst().getLoop().execute(() -> onRejected.accept(error));
     }
 }

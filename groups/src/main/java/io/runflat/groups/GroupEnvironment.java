@@ -4,6 +4,7 @@ import io.runflat.common.ClusterClock;
 import io.runflat.common.EventLoop;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupMemory;
+import io.runflat.replication.transaction.TransactionRouter;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -12,4 +13,10 @@ import java.util.function.BooleanSupplier;
  * @param assignorLoop computes the assignments of large groups, and matches patterns
  */
 record GroupEnvironment(
-        GroupConfig config, GroupMemory memory, BooleanSupplier hasLease, ClusterClock clock, EventLoop assignorLoop) {}
+        GroupConfig config,
+        GroupMemory memory,
+        GroupMemory transactionMemory,
+        TransactionRouter transactionRouter,
+        BooleanSupplier hasLease,
+        ClusterClock clock,
+        EventLoop assignorLoop) {}

@@ -14,6 +14,7 @@ import io.runflat.groups.log.LogEntry;
 import io.runflat.groups.log.LogEntry.GroupChange;
 import io.runflat.groups.log.LogEntry.Membership;
 import io.runflat.groups.log.StoredGroup;
+import io.runflat.groups.model.CommitRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,8 +39,14 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
     /** Below the estimated heap of a stored offset, so that the history has capacity for all of them. */
     private static final int STORE_BYTES_PER_RESOURCE = 192;
 
-    /** @param needsConnection false for a commit: a consumer may exit without waiting for its last one */
+    /** @param needsConnection false for a plain commit: a consumer may exit without waiting for its last one */
     record Write(String groupId, ResourceAccess access, RequestOrigin origin, int generation, boolean needsConnection) {
+        static Write createCommit(CommitRequest request, RequestOrigin origin, boolean needsConnection) {
+            ResourceAccess access = OffsetResources.createCommit(
+                    request.groupId(), request.offsets().keySet());
+            return new Write(request.groupId(), access, origin, request.generation(), needsConnection);
+        }
+
         static Write createDeletion(String groupId, ResourceAccess access, RequestOrigin origin) {
             return new Write(groupId, access, origin, /* generation= */ -1, /* needsConnection= */ true);
         }
@@ -126,7 +133,10 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
     @Override
     public void onChangeApplied(Change<GroupChange> change) {
         boolean changesOffsets = switch (change.change()) {
-            case LogEntry.OffsetCommit _, LogEntry.OffsetDeletion _, LogEntry.GroupDeletion _ -> true;
+            case LogEntry.OffsetCommit _,
+                    LogEntry.PendingOffsets _,
+                    LogEntry.OffsetDeletion _,
+                    LogEntry.GroupDeletion _ -> true;
             default -> false;
         };
         if (changesOffsets && change.leaderEpoch() != lastWriteEpoch) {

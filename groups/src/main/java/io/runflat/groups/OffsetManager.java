@@ -15,8 +15,11 @@ import io.runflat.groups.log.LogEntry.GroupChange;
 import io.runflat.groups.log.LogEntry.Membership;
 import io.runflat.groups.log.LogEntry.OffsetCommit;
 import io.runflat.groups.log.LogEntry.OffsetDeletion;
+import io.runflat.groups.log.LogEntry.PendingOffsets;
 import io.runflat.groups.log.LogEntry.RetentionRestart;
 import io.runflat.groups.log.LogEntry.StoredOffset;
+import io.runflat.groups.log.PendingOffsetStore;
+import io.runflat.groups.log.PendingOffsetStore.Transaction;
 import io.runflat.groups.log.StoredGroup;
 import io.runflat.groups.membership.LiveGroup;
 import io.runflat.groups.model.CommitRequest;
@@ -24,6 +27,7 @@ import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupState;
 import io.runflat.groups.model.ItemErrors;
+import io.runflat.groups.model.MemberIdentity;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.Shard;
 import java.util.ArrayList;
@@ -68,7 +72,37 @@ final class OffsetManager {
     }
 
     void commitOffsets(CommitRequest request, Consumer<ItemErrors<PartitionId>> callback) {
-        CoordinatorError admission = admitCommit(request);
+        commitOffsets(request, admitCommit(request), null, callback);
+    }
+
+    /**
+     * Unlike a plain commit, this needs no member, since the producer's epoch fences it. It is also accepted while a
+     * rebalance completes, because the next owner waits for pending offsets.
+     */
+    void commitPendingOffsets(
+            CommitRequest request, Transaction transaction, Consumer<ItemErrors<PartitionId>> callback) {
+        CoordinatorError admission =
+                request.generation() < 0 && request.member().equals(MemberIdentity.NONE)
+                        ? CoordinatorError.NONE
+                        : admitCommit(request);
+        if (replayer.getStore()
+                .getPendingOffsets()
+                .isDecided(transaction.producer().producerId(), transaction.number())) {
+            // The number may be from a replaced coordinator. A retry gets the current one, or an error.
+            admission = CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS;
+        }
+        commitOffsets(
+                request,
+                admission == CoordinatorError.REBALANCE_IN_PROGRESS ? CoordinatorError.NONE : admission,
+                transaction,
+                callback);
+    }
+
+    private void commitOffsets(
+            CommitRequest request,
+            CoordinatorError admission,
+            @Nullable Transaction transaction,
+            Consumer<ItemErrors<PartitionId>> callback) {
         if (admission != CoordinatorError.NONE) {
             callback.accept(ItemErrors.createUniform(admission));
             return;
@@ -93,6 +127,7 @@ final class OffsetManager {
         } else {
             writeCommit(
                     new OffsetCommit(request.groupId(), accepted),
+                    transaction,
                     error -> callback.accept(new ItemErrors<>(error, rejected)));
         }
     }
@@ -114,14 +149,18 @@ final class OffsetManager {
     }
 
     /** The growth is reserved until the store has it, so that concurrent commits cannot pass the limit together. */
-    private void writeCommit(OffsetCommit commit, Consumer<CoordinatorError> callback) {
-        long growthBytes = StoredGroup.estimateGrowth(replayer.getStore().findGroup(commit.groupId()), commit);
+    private void writeCommit(
+            OffsetCommit commit, @Nullable Transaction transaction, Consumer<CoordinatorError> callback) {
+        long growthBytes = StoredGroup.estimateGrowth(replayer.getStore().findGroup(commit.groupId()), commit)
+                + (transaction == null ? 0 : PendingOffsetStore.estimateOffsets(commit.groupId(), commit.offsets()));
         if (!memory.admitUpdate(growthBytes)) {
             callback.accept(CoordinatorError.MESSAGE_TOO_LARGE);
             return;
         }
         GroupMemory.Reservation growth = memory.reserveBytes(Math.max(growthBytes, 0));
-        writer.writeChange(commit, error -> {
+        GroupChange change =
+                transaction == null ? commit : new PendingOffsets(commit.groupId(), transaction, commit.offsets());
+        writer.writeChange(change, error -> {
             growth.releaseBytes();
             callback.accept(error);
         });

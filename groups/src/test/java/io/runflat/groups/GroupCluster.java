@@ -22,6 +22,7 @@ import io.runflat.groups.model.GroupOffsets;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.ListingRequest;
 import io.runflat.groups.model.MemberIdentity;
+import io.runflat.groups.model.TransactionConfig;
 import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
@@ -64,10 +65,12 @@ public final class GroupCluster {
     static final int INITIAL_DELAY_MS = 250;
     static final int MAX_GROUP_SIZE = 3;
     static final int SNAPSHOT_MIN_BYTES = 4_096;
+    static final int MAX_TRANSACTION_TIMEOUT_MS = 900_000;
     static final int MEMORY_BYTES = 8 << 20;
 
     final SimulationScheduler scheduler;
     final FakeLog log;
+    final FakeTransactionNetwork router;
     final List<SimulatedProcess> processes = new ArrayList<>();
     final List<CreateTopicsRequest> creationRequests = new ArrayList<>();
     Outcome creationOutcome = Outcome.SUCCESS;
@@ -91,6 +94,7 @@ public final class GroupCluster {
     public GroupCluster(long seed) {
         scheduler = new SimulationScheduler(seed);
         log = new FakeLog(scheduler);
+        router = new FakeTransactionNetwork(log);
         network = new SimulatedNetwork(scheduler);
         for (int count = 0; count < 3; count++) {
             addBroker();
@@ -120,6 +124,7 @@ public final class GroupCluster {
                 createConfig(memoryBytes),
                 TopicDefaults.STANDARD,
                 shard,
+                router.createRouter(brokerId, loop),
                 network.createTransport(processes.getLast(), getEndpoint(brokerId)),
                 new FakeController(),
                 controllerClocks.startClusterClock(processes.getLast()),
@@ -346,7 +351,8 @@ public final class GroupCluster {
                 1_000,
                 MAX_GROUP_SIZE,
                 memoryBytes,
-                SNAPSHOT_MIN_BYTES);
+                SNAPSHOT_MIN_BYTES,
+                new TransactionConfig(MAX_TRANSACTION_TIMEOUT_MS, RETENTION_MS, memoryBytes));
     }
 
     private TopicInfo createOffsetsTopic() {

@@ -11,7 +11,6 @@ import io.runflat.local.cluster.LocalCluster;
 import io.runflat.local.cluster.Node;
 import io.runflat.local.cluster.Ports;
 import java.io.DataOutputStream;
-import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -21,11 +20,9 @@ import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
@@ -197,13 +194,7 @@ class ClientFailoverIT {
     private static void startClients(String servers) throws Exception {
         String classPath = System.getProperty("java.class.path");
         startJavaClient("java-4.4", classPath);
-        String olderClassPath = Arrays.stream(classPath.split(File.pathSeparator))
-                .map(entry -> Path.of(entry).getFileName().toString().startsWith("kafka-clients-")
-                        ? System.getProperty("runflat.older.java.client")
-                        : entry)
-                .collect(Collectors.joining(File.pathSeparator));
-        assertThat(olderClassPath).isNotEqualTo(classPath);
-        startJavaClient("java-3.9", olderClassPath);
+        startJavaClient("java-3.9", ExternalCommand.getOlderClientClassPath());
         for (ExternalClient client : ExternalClient.values()) {
             if (client.isInstalled()) {
                 String topic = client.name();

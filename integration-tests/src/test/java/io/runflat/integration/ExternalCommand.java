@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.local.Waits;
 import io.runflat.local.cluster.RunflatLauncher;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A child process whose output goes to files. Closing it kills it. */
@@ -52,6 +55,18 @@ final class ExternalCommand implements AutoCloseable {
     static List<?> buildJavaCommand(String classPath, Class<?> mainClass) {
         Path java = Path.of(System.getProperty("java.home"), "bin", "java");
         return List.of(java, TestCluster.JVM_OPTIONS, "-cp", classPath, mainClass.getName());
+    }
+
+    /** Returns the test class path with Kafka's Java client 3.9. */
+    static String getOlderClientClassPath() {
+        String classPath = System.getProperty("java.class.path");
+        String olderClassPath = Arrays.stream(classPath.split(File.pathSeparator))
+                .map(entry -> Path.of(entry).getFileName().toString().startsWith("kafka-clients-")
+                        ? System.getProperty("runflat.older.java.client")
+                        : entry)
+                .collect(Collectors.joining(File.pathSeparator));
+        assertThat(olderClassPath).isNotEqualTo(classPath);
+        return olderClassPath;
     }
 
     /** Runs the main class of one of Kafka's scripts, and returns its standard output. */

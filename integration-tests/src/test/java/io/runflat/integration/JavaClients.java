@@ -87,8 +87,20 @@ record JavaClients(String bootstrapServers) {
 
     /** Returns all committed records, ordered by partition and offset. */
     List<ConsumerRecord<String, String>> readTopic(String topic) {
+        return readTopic(topic, Map.of());
+    }
+
+    /** Returns the values that a {@code read_committed} consumer gets, ordered by partition and offset. */
+    List<String> readCommittedValues(String topic) {
+        return readTopic(topic, Map.of("isolation.level", "read_committed")).stream()
+                .map(ConsumerRecord::value)
+                .toList();
+    }
+
+    private List<ConsumerRecord<String, String>> readTopic(String topic, Map<String, Object> settings) {
         List<ConsumerRecord<String, String>> records = new ArrayList<>();
-        try (KafkaConsumer<String, String> consumer = createConsumerWithoutGroup()) {
+        try (KafkaConsumer<String, String> consumer = new KafkaConsumer<>(
+                addBootstrapServers(settings), new StringDeserializer(), new StringDeserializer())) {
             List<TopicPartition> partitions = consumer.partitionsFor(topic).stream()
                     .map(info -> new TopicPartition(topic, info.partition()))
                     .toList();

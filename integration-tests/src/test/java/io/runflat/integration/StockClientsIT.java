@@ -101,13 +101,6 @@ class StockClientsIT {
     }
 
     @Test
-    void rejectsTransactions() {
-        try (KafkaProducer<String, String> producer = clients.createProducer(Map.of("transactional.id", "billing"))) {
-            assertThatThrownBy(producer::initTransactions).hasMessageContaining("does not support transactions");
-        }
-    }
-
-    @Test
     void rejectsTieredStorageWithoutAnObjectStore() {
         NewTopic topic = new NewTopic("tiered", 1, (short) 3).configs(Map.of("remote.storage.enable", "true"));
         assertThatThrownBy(() -> clients.createTopic(topic)).hasMessageContaining("needs an object store");

@@ -130,7 +130,7 @@ public final class KafkaServer implements AutoCloseable {
         this.producerIds = new ProducerIdApi(config.brokerId(), shards, controller);
         ControllerChannel adminChannel = new ClientControllerChannel(controller);
         List<ApiFamily> apis = List.of(
-                new ApiVersionsApi(config),
+                new ApiVersionsApi(config, shards),
                 new SaslApis(),
                 new MetadataApis(config, shards, adminChannel, memory.getBudget(ClientMemory.Pool.METADATA_CACHE)),
                 new ProduceApi(shards),

@@ -58,8 +58,8 @@ class AuthorizationTest {
         for (var api : client.callApi(new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class)
                 .apiKeys()) {
             ApiKeys key = ApiKeys.forId(api.apiKey());
-            // ListGroups filters its response instead, which needs real coordinators.
-            if (UNRESTRICTED_APIS.contains(key) || key == ApiKeys.LIST_GROUPS) {
+            // The listings filter their responses instead, which needs real coordinators.
+            if (UNRESTRICTED_APIS.contains(key) || key == ApiKeys.LIST_GROUPS || key == ApiKeys.LIST_TRANSACTIONS) {
                 continue;
             }
             for (short version = key.oldestVersion(); version <= api.maxVersion(); version++) {

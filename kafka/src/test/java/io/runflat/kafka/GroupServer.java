@@ -7,6 +7,7 @@ import io.runflat.kafka.group.GroupApis;
 import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.kafka.memory.ClientMemory.Pool;
 import io.runflat.kafka.security.SecurityConfig;
+import io.runflat.kafka.transaction.TransactionApis;
 import io.runflat.metadata.TopicDefaults;
 import java.util.List;
 import java.util.TreeMap;
@@ -36,7 +37,9 @@ final class GroupServer implements AutoCloseable {
             cluster.getShards(0),
             controller,
             List.of(),
-            List.of(new GroupApis(cluster.getBroker(0), cluster.getShards(0))),
+            List.of(
+                    new GroupApis(cluster.getBroker(0), cluster.getShards(0)),
+                    new TransactionApis(cluster.getBroker(0).getTransactions(), cluster.getShards(0))),
             new KafkaEnvironment(
                     1 << 30,
                     cluster.getScheduler().createProcess("workers")::createLoop,

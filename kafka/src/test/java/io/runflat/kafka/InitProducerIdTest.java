@@ -41,12 +41,6 @@ class InitProducerIdTest extends ProduceFixture {
                 .isSorted();
     }
 
-    @Test
-    void rejectsTransactionalIdsWithAFatalError() {
-        assertThat(initProducerId("payments").errorCode())
-                .isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
-    }
-
     private InitProducerIdResponseData initProducerId(String transactionalId) {
         return client.callApi(
                 new InitProducerIdRequestData().setTransactionalId(transactionalId),

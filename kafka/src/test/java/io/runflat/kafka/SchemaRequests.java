@@ -47,13 +47,14 @@ record SchemaRequests(ApiKeys key, TopicInfo topic) {
         return switch (type) {
             case Schema schema -> createStruct(schema);
             case TaggedFields _ -> new TreeMap<>();
-            default -> createScalar(name, type.toString().replaceAll("COMPACT_|NULLABLE_", ""));
+            default -> createScalar(name, type);
         };
     }
 
-    private Object createScalar(String name, String typeName) {
+    private Object createScalar(String name, Type type) {
+        String typeName = type.toString().replaceAll("COMPACT_|NULLABLE_", "");
         return switch (typeName) {
-            case "STRING" -> name.equals("transactional_id") ? null : topic.name();
+            case "STRING" -> name.equals("transactional_id") && type.isNullable() ? null : topic.name();
             // DeleteTopics takes either a name or an ID.
             case "UUID" -> key == ApiKeys.DELETE_TOPICS ? Uuid.ZERO_UUID : TopicReference.convertToUuid(topic.id());
             case "BOOLEAN" -> false;

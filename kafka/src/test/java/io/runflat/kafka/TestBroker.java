@@ -17,6 +17,7 @@ import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.kafka.group.GroupApis;
 import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.kafka.security.SecurityConfig;
+import io.runflat.kafka.transaction.TransactionApis;
 import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
@@ -111,7 +112,9 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
                 new TreeMap<>(Map.of("num.partitions", new KafkaServerConfig.BrokerSetting("1", true))),
                 security);
         // Without coordinators, a group request that is not rejected fails.
-        List<ApiFamily> groupApis = security.authorizationEnabled() ? List.of(new GroupApis(null, this)) : List.of();
+        List<ApiFamily> groupApis = security.authorizationEnabled()
+                ? List.of(new GroupApis(null, this), new TransactionApis(null, this))
+                : List.of();
         server = new KafkaServer(
                 config,
                 this,

@@ -48,7 +48,7 @@ public final class TopicPatterns {
     }
 
     /** Requires that {@link #findError} has accepted {@code pattern}. */
-    static Predicate<String> compileFilter(String pattern) {
+    public static Predicate<String> compileFilter(String pattern) {
         return Pattern.compile(pattern)::matches;
     }
 

@@ -4,34 +4,51 @@ import io.runflat.common.PartitionId;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.coordinator.StateMachine;
 import io.runflat.groups.log.LogEntry.ConsumerUpdate;
+import io.runflat.groups.log.LogEntry.DecidedNumbersAged;
 import io.runflat.groups.log.LogEntry.Expiration;
 import io.runflat.groups.log.LogEntry.GroupChange;
 import io.runflat.groups.log.LogEntry.GroupDeletion;
+import io.runflat.groups.log.LogEntry.GroupScoped;
 import io.runflat.groups.log.LogEntry.MemberSilence;
 import io.runflat.groups.log.LogEntry.Membership;
 import io.runflat.groups.log.LogEntry.OffsetCommit;
 import io.runflat.groups.log.LogEntry.OffsetDeletion;
+import io.runflat.groups.log.LogEntry.OffsetsDecided;
+import io.runflat.groups.log.LogEntry.OffsetsOrphaned;
+import io.runflat.groups.log.LogEntry.PendingOffsets;
 import io.runflat.groups.log.LogEntry.RetentionRestart;
 import io.runflat.groups.log.LogEntry.StaticMemberBinding;
 import io.runflat.groups.log.LogEntry.StoredOffset;
+import io.runflat.groups.log.LogEntry.TransactionUpdate;
 import io.runflat.groups.model.CommittedOffset;
 import io.runflat.groups.model.GroupOffsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/** The groups of one offsets topic partition, as a pure function of a committed log prefix. */
+/** The groups and transactional IDs of one offsets topic partition, as a pure function of a committed log prefix. */
 public final class GroupStore implements StateMachine<GroupChange> {
     /** Keeps an exported change near 256 KiB at the default metadata limit. */
     private static final int OFFSETS_PER_EXPORTED_CHANGE = 64;
 
     private final SortedMap<String, StoredGroup> groups = new TreeMap<>();
+    private final PendingOffsetStore pendingOffsets = new PendingOffsetStore();
+    private final TransactionStore transactions = new TransactionStore();
     private long heapBytes;
+
+    public PendingOffsetStore getPendingOffsets() {
+        return pendingOffsets;
+    }
+
+    public TransactionStore getTransactions() {
+        return transactions;
+    }
 
     public @Nullable StoredGroup findGroup(String groupId) {
         return groups.get(groupId);
@@ -45,20 +62,49 @@ public final class GroupStore implements StateMachine<GroupChange> {
         StoredGroup stored = findGroup(groupId);
         List<StoredOffset> snapshot = stored == null ? List.of() : stored.getOffsetSnapshot();
         List<PartitionId> predecessorPartitions = stored == null ? List.of() : stored.getPredecessorPartitions();
-        return new GroupOffsets(CoordinatorError.NONE, snapshot.size(), predecessorPartitions, () -> {
+        return new GroupOffsets(CoordinatorError.NONE, snapshot.size(), predecessorPartitions, Set.of(), () -> {
             SortedMap<PartitionId, CommittedOffset> offsets = new TreeMap<>();
             snapshot.forEach(offset -> offsets.put(offset.partitionId(), offset.value()));
             return offsets;
         });
     }
 
+    /** Excludes the transactional IDs, which have a limit of their own. */
     @Override
     public long getHeapBytes() {
-        return heapBytes;
+        return heapBytes + pendingOffsets.getHeapBytes();
     }
 
     @Override
     public void applyChange(GroupChange change) {
+        switch (change) {
+            case TransactionUpdate update -> transactions.applyUpdate(update);
+            case PendingOffsets pending -> pendingOffsets.addOffsets(pending);
+            case OffsetsDecided decision ->
+                pendingOffsets.applyDecision(
+                        decision, (groupId, offset) -> applyToGroup(new OffsetCommit(groupId, List.of(offset))));
+            case OffsetsOrphaned orphaned -> pendingOffsets.removeTransaction(orphaned.transaction());
+            case DecidedNumbersAged _ -> pendingOffsets.ageNumbers();
+            case GroupScoped scoped -> {
+                removeOverwrittenOffsets(scoped);
+                applyToGroup(scoped);
+            }
+        }
+    }
+
+    private void removeOverwrittenOffsets(GroupScoped change) {
+        switch (change) {
+            case OffsetCommit commit ->
+                commit.offsets()
+                        .forEach(offset -> pendingOffsets.removePartition(commit.groupId(), offset.partitionId()));
+            case OffsetDeletion deletion ->
+                deletion.partitions().forEach(id -> pendingOffsets.removePartition(deletion.groupId(), id));
+            case GroupDeletion deletion -> pendingOffsets.removeGroup(deletion.groupId());
+            default -> {}
+        }
+    }
+
+    private void applyToGroup(GroupScoped change) {
         heapBytes -= getHeapBytes(change.groupId());
         changeGroup(change);
         heapBytes += getHeapBytes(change.groupId());
@@ -69,7 +115,7 @@ public final class GroupStore implements StateMachine<GroupChange> {
         return group == null ? 0 : group.getHeapBytes();
     }
 
-    private void changeGroup(GroupChange change) {
+    private void changeGroup(GroupScoped change) {
         String groupId = change.groupId();
         boolean createsGroup =
                 change instanceof Membership || change instanceof ConsumerUpdate || change instanceof OffsetCommit;
@@ -109,6 +155,8 @@ public final class GroupStore implements StateMachine<GroupChange> {
                     .gather(Gatherers.<StoredOffset>windowFixed(OFFSETS_PER_EXPORTED_CHANGE))
                     .forEach(offsets -> changes.add(new OffsetCommit(group.getId(), offsets)));
         }
+        changes.addAll(pendingOffsets.exportChanges());
+        changes.addAll(transactions.exportUpdates());
         return changes;
     }
 }

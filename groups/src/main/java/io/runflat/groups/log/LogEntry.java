@@ -26,7 +26,10 @@ public sealed interface LogEntry {
     record Change(int leaderEpoch, GroupChange change) implements LogEntry {}
 
     /** An entry that {@link GroupStore} applies. */
-    sealed interface GroupChange {
+    sealed interface GroupChange {}
+
+    /** A change of one {@link StoredGroup}. */
+    sealed interface GroupScoped {
         String groupId();
     }
 
@@ -46,7 +49,7 @@ public sealed interface LogEntry {
             List<StoredMember> members,
             long timestampMs,
             @Nullable Long generationStartMs)
-            implements GroupChange {
+            implements GroupChange, GroupScoped {
         /** The largest batch that replication carries for clients. */
         public static final int MAX_BYTES = 64 << 20;
 
@@ -76,30 +79,31 @@ public sealed interface LogEntry {
 
     /** Gives the stored member with {@code instanceId}, if there is one, a new member ID. */
     @WireTag(2)
-    record StaticMemberBinding(String groupId, String instanceId, String memberId) implements GroupChange {}
+    record StaticMemberBinding(String groupId, String instanceId, String memberId)
+            implements GroupChange, GroupScoped {}
 
     @WireTag(3)
-    record OffsetCommit(String groupId, List<StoredOffset> offsets) implements GroupChange {}
+    record OffsetCommit(String groupId, List<StoredOffset> offsets) implements GroupChange, GroupScoped {}
 
     @WireTag(4)
-    record OffsetDeletion(String groupId, List<PartitionId> partitions) implements GroupChange {}
+    record OffsetDeletion(String groupId, List<PartitionId> partitions) implements GroupChange, GroupScoped {}
 
     /**
      * Deletes each offset unless it was committed again in the meantime, and then the group if it has neither offsets
      * nor members.
      */
     @WireTag(5)
-    record Expiration(String groupId, List<ExpiredOffset> offsets) implements GroupChange {}
+    record Expiration(String groupId, List<ExpiredOffset> offsets) implements GroupChange, GroupScoped {}
 
     @WireTag(6)
-    record GroupDeletion(String groupId) implements GroupChange {}
+    record GroupDeletion(String groupId) implements GroupChange, GroupScoped {}
 
     /**
      * Replaces the group's times that are not on the timeline of {@code timeMs}, and so imply no age, with that time.
      * Written only with a {@link ClusterTime}, which a cluster with release 0.3.0 does not have.
      */
     @WireTag(45)
-    record RetentionRestart(String groupId, long timeMs) implements GroupChange {}
+    record RetentionRestart(String groupId, long timeMs) implements GroupChange, GroupScoped {}
 
     /**
      * Removes and then replaces members of the consumer group protocol, by member ID and by instance ID. It replaces a
@@ -111,6 +115,25 @@ public sealed interface LogEntry {
     @WireTag(7)
     record ConsumerUpdate(
             String groupId, int epoch, long timestampMs, List<String> removedMemberIds, List<Subscribers> subscribers)
+            implements GroupChange, GroupScoped {}
+
+    /**
+     * Changes a transactional ID whose current producer ID and number are the given ones. This and the next four are
+     * written since cluster version 4.
+     *
+     * @param number {@link #NO_NUMBER} for an ID that does not exist
+     * @param timeMs a write time of the {@link ClusterTime}
+     */
+    @WireTag(8)
+    record TransactionUpdate(
+            String transactionalId, long producerId, long number, long timeMs, TransactionChange change)
+            implements GroupChange {
+        public static final long NO_NUMBER = 0;
+    }
+
+    /** Offsets that take effect if {@code transaction} commits. Ignored after its decision. */
+    @WireTag(9)
+    record PendingOffsets(String groupId, PendingOffsetStore.Transaction transaction, List<StoredOffset> offsets)
             implements GroupChange {}
 
     /**
@@ -118,9 +141,21 @@ public sealed interface LogEntry {
      * Since cluster version 4.
      */
     @WireTag(46)
-    record MemberSilence(String groupId, List<SilentMember> members) implements GroupChange {}
+    record MemberSilence(String groupId, List<SilentMember> members) implements GroupChange, GroupScoped {}
 
     record SilentMember(String memberId, int durationMs) {}
+
+    /** Ends {@code transaction} for all groups, and discards the producer's earlier pending offsets. */
+    @WireTag(10)
+    record OffsetsDecided(PendingOffsetStore.Transaction transaction, boolean isCommit) implements GroupChange {}
+
+    /** Discards the pending offsets of a transaction for which no decision will arrive. */
+    @WireTag(11)
+    record OffsetsOrphaned(PendingOffsetStore.Transaction transaction) implements GroupChange {}
+
+    /** Removes the last decided number of each producer that has had no decision since the previous such entry. */
+    @WireTag(12)
+    record DecidedNumbersAged() implements GroupChange {}
 
     record Subscribers(Subscription subscription, List<ConsumerMember> members) {}
 

@@ -1,7 +1,7 @@
 package io.runflat.groups.model;
 
 /**
- * The broker's settings for consumer groups.
+ * The broker's settings for consumer groups, and for the transactions that share their coordinators.
  *
  * @param offsetsTopicPartitionCount {@code offsets.topic.num.partitions}
  * @param offsetsTopicReplicationFactor {@code offsets.topic.replication.factor}
@@ -32,7 +32,8 @@ public record GroupConfig(
         int consumerHeartbeatIntervalMs,
         int maxGroupSize,
         long memoryBytes,
-        long snapshotMinBytes) {
+        long snapshotMinBytes,
+        TransactionConfig transactions) {
     public static final GroupConfig DEFAULTS = new GroupConfig(
             50,
             3,
@@ -47,5 +48,6 @@ public record GroupConfig(
             1_000,
             Integer.MAX_VALUE,
             256 << 20,
-            4 << 20);
+            4 << 20,
+            TransactionConfig.DEFAULTS);
 }

@@ -7,7 +7,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The estimated heap of a broker's groups, members and offsets, on leaders and followers. Thread-safe.
+ * The estimated heap of a broker's groups, members and offsets, or of its transactional IDs, on leaders and followers.
+ * Thread-safe.
  *
  * <p>Only coordinators ask for admission: a follower must apply whatever is committed.
  */
@@ -15,6 +16,7 @@ public final class GroupMemory {
     private static final Logger LOG = LoggerFactory.getLogger(GroupMemory.class);
 
     private final long limitBytes;
+    private final String rejectionFormat;
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicBoolean rejectionReported = new AtomicBoolean();
 
@@ -34,8 +36,24 @@ public final class GroupMemory {
         }
     }
 
-    public GroupMemory(long limitBytes) {
+    private GroupMemory(long limitBytes, String rejectionFormat) {
         this.limitBytes = limitBytes;
+        this.rejectionFormat = rejectionFormat;
+    }
+
+    public static GroupMemory createForGroups(long limitBytes) {
+        return new GroupMemory(
+                limitBytes,
+                "Consumer groups use {} bytes of group.memory.bytes={}. New groups are refused above three"
+                        + " quarters of it, and new members and offsets above all of it");
+    }
+
+    /** Transactional IDs count as groups, and their participants as members. */
+    public static GroupMemory createForTransactions(long limitBytes) {
+        return new GroupMemory(
+                limitBytes,
+                "Transactions use {} bytes of transaction.memory.bytes={}. New transactional IDs are refused above three"
+                        + " quarters of it, and new partitions of a transaction above all of it");
     }
 
     public long getUsedBytes() {
@@ -60,11 +78,7 @@ public final class GroupMemory {
         }
         CodeProbes.recordHit("groups.memory_exhausted");
         if (!rejectionReported.getAndSet(true)) {
-            LOG.warn(
-                    "Consumer groups use {} bytes of group.memory.bytes={}. New groups are refused above three"
-                            + " quarters of it, and new members and offsets above all of it",
-                    usedBytes.get(),
-                    limitBytes);
+            LOG.warn(rejectionFormat, usedBytes.get(), limitBytes);
         }
         return false;
     }

@@ -43,6 +43,13 @@ public sealed interface AccessRule<Q extends ApiMessage> {
                 Errors.GROUP_AUTHORIZATION_FAILED);
     }
 
+    static <Q extends ApiMessage> AccessRule<Q> requireTransactionalIdWrite(Function<Q, String> getTransactionalId) {
+        return new Conditional<>(
+                (request, permissions) ->
+                        permissions.isAllowedOnTransactionalId(AclOperation.WRITE, getTransactionalId.apply(request)),
+                Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
+    }
+
     /** Returns a handler that enforces this rule, except for authentication, which the connection enforces. */
     default ApiHandler<Q> guardHandler(ApiHandler<Q> handler) {
         if (!(this instanceof Conditional<Q> rule)) {

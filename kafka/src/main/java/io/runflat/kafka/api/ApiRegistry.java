@@ -6,7 +6,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
@@ -50,17 +52,48 @@ public final class ApiRegistry {
                 key,
                 minVersion,
                 maxVersion);
+        Api api = new Api(
+                key,
+                (short) minVersion,
+                (short) maxVersion,
+                requiresAuthentication(rule),
+                guardHandler(key, requestType, rule, handler));
+        checkState(apis.putIfAbsent(key, api) == null, "API registered twice: key=%s", key);
+    }
+
+    /** Passes the requests of a registered API that match {@code isVariant} to another handler, under another rule. */
+    public <Q extends ApiMessage> void registerVariant(
+            ApiKeys key, Class<Q> requestType, Predicate<Q> isVariant, AccessRule<Q> rule, ApiHandler<Q> handler) {
+        Api api = Objects.requireNonNull(apis.get(key), key.name);
+        BiConsumer<ApiMessage, RequestContext> variantHandler = guardHandler(key, requestType, rule, handler);
+        apis.put(
+                key,
+                new Api(
+                        key,
+                        api.minVersion(),
+                        api.maxVersion(),
+                        api.requiresAuthentication(),
+                        (request, context) -> (isVariant.test(requestType.cast(request))
+                                        ? variantHandler
+                                        : api.handler())
+                                .accept(request, context)));
+    }
+
+    private static boolean requiresAuthentication(AccessRule<?> rule) {
+        return !(rule instanceof AccessRule.BeforeAuthentication);
+    }
+
+    private <Q extends ApiMessage> BiConsumer<ApiMessage, RequestContext> guardHandler(
+            ApiKeys key, Class<Q> requestType, AccessRule<Q> rule, ApiHandler<Q> handler) {
         ApiHandler<Q> guardedHandler = rule.guardHandler(handler);
-        boolean requiresAuthentication = !(rule instanceof AccessRule.BeforeAuthentication);
-        Api api = new Api(key, (short) minVersion, (short) maxVersion, requiresAuthentication, (request, context) -> {
+        return (request, context) -> {
             Runnable step = () -> guardedHandler.handleRequest(requestType.cast(request), context);
-            if (requiresAuthentication) {
+            if (requiresAuthentication(rule)) {
                 metadataBarrier.admitRequest(key, request, context, step);
             } else {
                 step.run();
             }
-        });
-        checkState(apis.putIfAbsent(key, api) == null, "API registered twice: key=%s", key);
+        };
     }
 
     /** See {@link io.runflat.replication.Shards#isIsolated}. */

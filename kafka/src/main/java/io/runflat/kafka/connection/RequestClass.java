@@ -32,6 +32,10 @@ enum RequestClass {
             case SASL_HANDSHAKE, SASL_AUTHENTICATE -> SASL;
             case API_VERSIONS,
                     INIT_PRODUCER_ID,
+                    ADD_PARTITIONS_TO_TXN,
+                    ADD_OFFSETS_TO_TXN,
+                    TXN_OFFSET_COMMIT,
+                    END_TXN,
                     FIND_COORDINATOR,
                     HEARTBEAT,
                     LEAVE_GROUP,
@@ -54,7 +58,10 @@ enum RequestClass {
 
     /** Returns whether a coordinator orders the API's requests by their arrival. */
     static boolean changesOffsets(ApiKeys apiKey) {
-        return apiKey == ApiKeys.OFFSET_COMMIT || apiKey == ApiKeys.OFFSET_DELETE || apiKey == ApiKeys.DELETE_GROUPS;
+        return apiKey == ApiKeys.OFFSET_COMMIT
+                || apiKey == ApiKeys.TXN_OFFSET_COMMIT
+                || apiKey == ApiKeys.OFFSET_DELETE
+                || apiKey == ApiKeys.DELETE_GROUPS;
     }
 
     /**

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
@@ -46,7 +47,8 @@ final class FindCoordinatorApi implements ApiFamily {
     private void findCoordinators(FindCoordinatorRequestData request, RequestContext context) {
         List<String> keys =
                 context.getVersion() < FIRST_BATCHED_VERSION ? List.of(request.key()) : request.coordinatorKeys();
-        if (request.keyType() != GROUP_KEY_TYPE) {
+        boolean isTransactional = request.keyType() == TRANSACTION_KEY_TYPE;
+        if (request.keyType() != GROUP_KEY_TYPE && !isTransactional) {
             context.sendResponse(createResponse(
                     keys.stream()
                             .map(key -> rejectKeyType(request.keyType()).setKey(key))
@@ -55,16 +57,24 @@ final class FindCoordinatorApi implements ApiFamily {
             return;
         }
         Permissions permissions = context.getPermissions();
-        List<String> allowedKeys = keys.stream()
-                .filter(key -> permissions.hasGroupOperation(AclOperation.DESCRIBE, key))
+        Errors denial =
+                isTransactional ? Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED : Errors.GROUP_AUTHORIZATION_FAILED;
+        List<Boolean> isAllowed = keys.stream()
+                .map(key -> isTransactional
+                        ? permissions.isAllowedOnTransactionalId(AclOperation.DESCRIBE, key)
+                        : permissions.isAllowedOnGroup(AclOperation.DESCRIBE, key))
+                .toList();
+        List<String> allowedKeys = IntStream.range(0, keys.size())
+                .filter(isAllowed::get)
+                .mapToObj(keys::get)
                 .toList();
         Consumer<List<CoordinatorLookup>> respond = lookups -> context.buildResponse(keys.size(), () -> {
             Iterator<CoordinatorLookup> remainingLookups = lookups.iterator();
             List<Coordinator> results = new ArrayList<>();
             for (String key : keys) {
-                Coordinator result = permissions.isAllowedOnGroup(AclOperation.DESCRIBE, key)
+                Coordinator result = isAllowed.get(results.size())
                         ? convertLookup(remainingLookups.next(), context.getListenerName())
-                        : createFailure(Errors.GROUP_AUTHORIZATION_FAILED, Errors.GROUP_AUTHORIZATION_FAILED.message());
+                        : createFailure(denial, denial.message());
                 results.add(result.setKey(key));
             }
             return createResponse(results, context);
@@ -72,6 +82,8 @@ final class FindCoordinatorApi implements ApiFamily {
         // A lookup can create the offsets topic, which an unauthorized client must not cause.
         if (allowedKeys.isEmpty()) {
             respond.accept(List.of());
+        } else if (isTransactional) {
+            coordinators.getTransactions().findCoordinators(allowedKeys, respond);
         } else {
             coordinators.findCoordinators(allowedKeys, respond);
         }
@@ -79,11 +91,6 @@ final class FindCoordinatorApi implements ApiFamily {
 
     private static Coordinator rejectKeyType(byte keyType) {
         return switch (keyType) {
-            // With this code, both the Java client and librdkafka stop retrying and show the message.
-            case TRANSACTION_KEY_TYPE ->
-                createFailure(
-                        Errors.CLUSTER_AUTHORIZATION_FAILED,
-                        "Runflat does not support transactions; remove transactional.id from the producer's settings");
             case SHARE_KEY_TYPE -> createFailure(Errors.INVALID_REQUEST, "Runflat does not support share groups");
             default -> createFailure(Errors.INVALID_REQUEST, "Coordinator key type " + keyType + " is unknown");
         };

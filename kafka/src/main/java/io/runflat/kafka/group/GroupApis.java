@@ -17,6 +17,7 @@ public final class GroupApis implements ApiFamily {
                 new ConsumerHeartbeatApi(coordinators),
                 new ConsumerGroupDescribeApi(coordinators, shards),
                 new OffsetWriteApis(coordinators, shards),
+                new TxnOffsetCommitApi(coordinators, shards),
                 new OffsetFetchApi(coordinators, shards),
                 new GroupAdminApis(coordinators));
     }

@@ -1,6 +1,7 @@
 package io.runflat.kafka.group;
 
 import io.runflat.coordinator.CoordinatorError;
+import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.metadata.security.AclOperation;
 import java.util.Collection;
@@ -10,18 +11,19 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.apache.kafka.common.protocol.ApiMessage;
 
 /**
- * A request that names several groups, whose coordinators run on different event loops. It asks a bounded number of
- * them at a time.
+ * A request that names several groups or transactional IDs, whose coordinators run on different event loops. It asks a
+ * bounded number of them at a time.
  *
  * @param <R> a coordinator's result for one group
  */
-final class MultiGroupRequest<R> {
+public final class MultiGroupRequest<R> {
     /** Each group costs a task on a shard's event loop, and in OffsetFetch a log entry. */
     static final int MAX_GROUP_COUNT = 20_000;
 
@@ -31,11 +33,27 @@ final class MultiGroupRequest<R> {
      * @param countItems returns the number of members or offsets in a result
      * @param createFailure returns the result for a group that is not asked, or whose result does not fit into memory
      */
-    record Call<R>(
-            AclOperation operation,
+    public record Call<R>(
+            BiPredicate<Permissions, String> isAllowed,
+            CoordinatorError authorizationError,
             BiConsumer<String, Consumer<R>> askCoordinator,
             ToIntFunction<R> countItems,
-            Function<CoordinatorError, R> createFailure) {}
+            Function<CoordinatorError, R> createFailure) {
+
+        /** For groups, on each of which the client needs {@code operation}. */
+        Call(
+                AclOperation operation,
+                BiConsumer<String, Consumer<R>> askCoordinator,
+                ToIntFunction<R> countItems,
+                Function<CoordinatorError, R> createFailure) {
+            this(
+                    (permissions, groupId) -> permissions.isAllowedOnGroup(operation, groupId),
+                    CoordinatorError.GROUP_AUTHORIZATION_FAILED,
+                    askCoordinator,
+                    countItems,
+                    createFailure);
+        }
+    }
 
     private final RequestContext context;
     private final Call<R> call;
@@ -57,7 +75,7 @@ final class MultiGroupRequest<R> {
     }
 
     /** {@code responseFactory} gets one result for each distinct group ID, in the order of the request. */
-    static <R> void serveGroups(
+    public static <R> void serveGroups(
             RequestContext context,
             Collection<String> requestedIds,
             Call<R> call,
@@ -84,10 +102,10 @@ final class MultiGroupRequest<R> {
                     finishWindow(endIndex);
                 }
             };
-            if (context.getPermissions().isAllowedOnGroup(call.operation(), groupIds.get(index))) {
+            if (call.isAllowed().test(context.getPermissions(), groupIds.get(index))) {
                 call.askCoordinator().accept(groupIds.get(index), callback);
             } else {
-                callback.accept(call.createFailure().apply(CoordinatorError.GROUP_AUTHORIZATION_FAILED));
+                callback.accept(call.createFailure().apply(call.authorizationError()));
             }
         }
     }

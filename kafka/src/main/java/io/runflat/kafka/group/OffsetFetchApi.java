@@ -37,9 +37,12 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 
-/** OffsetFetch. Without transactions every offset is stable, so {@code RequireStable} changes nothing. */
+/** OffsetFetch. */
 final class OffsetFetchApi implements ApiFamily {
     private static final CommittedOffset NO_OFFSET = new CommittedOffset(-1, -1, "");
+
+    /** No client can commit this value, because {@link #convertOffset} compares by identity. */
+    private static final CommittedOffset UNSTABLE_OFFSET = new CommittedOffset(-1, -1, "");
 
     private final GroupCoordinators coordinators;
     private final Shards shards;
@@ -75,7 +78,8 @@ final class OffsetFetchApi implements ApiFamily {
                         AclOperation.DESCRIBE,
                         (groupId, callback) -> {
                             OffsetFetchRequestGroup group = Objects.requireNonNull(groups.get(groupId));
-                            coordinators.fetchValidatedOffsets(groupId, createPartitionFilter(group), callback);
+                            coordinators.fetchValidatedOffsets(
+                                    groupId, createPartitionFilter(group), request.requireStable(), callback);
                         },
                         GroupOffsets::offsetCount,
                         GroupOffsets::createFailure),
@@ -85,7 +89,7 @@ final class OffsetFetchApi implements ApiFamily {
                             Objects.requireNonNull(groups.get(groupId)),
                             context,
                             getErrorCode(result),
-                            result.offsets())));
+                            markUnstable(result))));
                     return new OffsetFetchResponse.Builder(responses)
                             .build(version)
                             .data();
@@ -121,6 +125,12 @@ final class OffsetFetchApi implements ApiFamily {
                                                 .setName(topic.name())
                                                 .setPartitionIndexes(topic.partitionIndexes()))
                                         .toList());
+    }
+
+    private static Map<PartitionId, CommittedOffset> markUnstable(GroupOffsets result) {
+        Map<PartitionId, CommittedOffset> offsets = result.offsets();
+        result.unstablePartitions().forEach(partitionId -> offsets.put(partitionId, UNSTABLE_OFFSET));
+        return offsets;
     }
 
     /** Older Java clients treat COORDINATOR_NOT_AVAILABLE as fatal in this API. */
@@ -176,7 +186,7 @@ final class OffsetFetchApi implements ApiFamily {
                 if (partitionId == null || listed.add(partitionId)) {
                     CommittedOffset offset =
                             partitionId == null ? NO_OFFSET : offsets.getOrDefault(partitionId, NO_OFFSET);
-                    response.partitions().add(convertOffset(index, offset).setErrorCode(partitionErrorCode));
+                    response.partitions().add(convertOffset(index, offset, partitionErrorCode));
                 }
             }
             topics.add(response);
@@ -196,15 +206,18 @@ final class OffsetFetchApi implements ApiFamily {
                                         .setName(topic.name())
                                         .setTopicId(TopicReference.convertToUuid(id)))
                         .partitions()
-                        .add(convertOffset(partitionId.index(), offset));
+                        .add(convertOffset(partitionId.index(), offset, Errors.NONE.code()));
             }
         });
         return List.copyOf(topics.values());
     }
 
-    private static OffsetFetchResponsePartitions convertOffset(int partitionIndex, CommittedOffset offset) {
+    @SuppressWarnings("ReferenceEquality")
+    private static OffsetFetchResponsePartitions convertOffset(
+            int partitionIndex, CommittedOffset offset, short errorCode) {
         return new OffsetFetchResponsePartitions()
                 .setPartitionIndex(partitionIndex)
+                .setErrorCode(offset == UNSTABLE_OFFSET ? Errors.UNSTABLE_OFFSET_COMMIT.code() : errorCode)
                 .setCommittedOffset(offset.offset())
                 .setCommittedLeaderEpoch(offset.leaderEpoch())
                 .setMetadata(offset.metadata());

@@ -19,7 +19,6 @@ import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.kafka.common.Uuid;
@@ -32,7 +31,6 @@ import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.Errors;
 
 /** OffsetCommit and OffsetDelete. A request and its response resolve topics in the same image. */
 final class OffsetWriteApis implements ApiFamily {
@@ -72,17 +70,12 @@ final class OffsetWriteApis implements ApiFamily {
             for (var partition : topic.partitions()) {
                 PartitionId partitionId = resolved.findPartitionId(partition.partitionIndex());
                 if (partitionId != null) {
-                    String metadata = Objects.requireNonNullElse(partition.committedMetadata(), "");
-                    int leaderEpoch = partition.committedLeaderEpoch();
-                    boolean isFromPredecessor =
-                            Objects.requireNonNull(resolved.topic()).isPredecessorEpoch(leaderEpoch);
                     offsets.put(
                             partitionId,
-                            new CommittedOffset(
+                            resolved.createOffset(
                                     partition.committedOffset(),
-                                    leaderEpoch,
-                                    metadata,
-                                    isFromPredecessor ? true : null));
+                                    partition.committedLeaderEpoch(),
+                                    partition.committedMetadata()));
                 }
             }
         }
@@ -115,7 +108,7 @@ final class OffsetWriteApis implements ApiFamily {
                             .setPartitions(topic.partitions().stream()
                                     .map(partition -> new OffsetCommitResponsePartition()
                                             .setPartitionIndex(partition.partitionIndex())
-                                            .setErrorCode(getErrorCode(resolved, partition.partitionIndex(), errors)))
+                                            .setErrorCode(resolved.getErrorCode(partition.partitionIndex(), errors)))
                                     .toList()));
         }
         return response;
@@ -166,21 +159,10 @@ final class OffsetWriteApis implements ApiFamily {
                 result.partitions()
                         .add(new OffsetDeleteResponsePartition()
                                 .setPartitionIndex(partition.partitionIndex())
-                                .setErrorCode(getErrorCode(resolved, partition.partitionIndex(), errors)));
+                                .setErrorCode(resolved.getErrorCode(partition.partitionIndex(), errors)));
             }
             response.topics().add(result);
         }
         return response;
-    }
-
-    private static short getErrorCode(ResolvedTopic resolved, int partitionIndex, ItemErrors<PartitionId> errors) {
-        PartitionId partitionId = resolved.findPartitionId(partitionIndex);
-        if (partitionId == null) {
-            return resolved.missingError().code();
-        }
-        CoordinatorError error = errors.getError(partitionId);
-        return error == CoordinatorError.MESSAGE_TOO_LARGE
-                ? Errors.INVALID_COMMIT_OFFSET_SIZE.code()
-                : toErrorCode(error);
     }
 }

@@ -7,19 +7,34 @@ import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.kafka.connection.InFlightRequest;
 import io.runflat.kafka.protocol.ClientSoftware;
+import io.runflat.metadata.ClusterVersion;
+import io.runflat.replication.Shards;
+import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Advertises the registered APIs. */
+/** Advertises the registered APIs, and the features that follow from the cluster version. */
 public final class ApiVersionsApi implements ApiFamily {
     /** KafkaJS and Java clients before 2.4 send this version, which has no software name. */
     private static final short KAFKAJS_VERSION = 2;
 
-    private final KafkaServerConfig config;
+    /** A level of Kafka's, which is finalized from {@code clusterVersion} on. No request changes it. */
+    private record Feature(String name, int level, int clusterVersion) {}
 
-    public ApiVersionsApi(KafkaServerConfig config) {
+    private static final List<Feature> FEATURES = List.of(
+            new Feature("group.version", 1, ClusterVersion.CONSUMER_PROTOCOL),
+            // 4.0-IV3, the first stable level with both other features. Only tools read it.
+            new Feature("metadata.version", 25, ClusterVersion.TRANSACTIONS),
+            // Java clients raise their epoch with each transaction (KIP-890) only at this level.
+            new Feature("transaction.version", 2, ClusterVersion.TRANSACTIONS));
+
+    private final KafkaServerConfig config;
+    private final Shards shards;
+
+    public ApiVersionsApi(KafkaServerConfig config, Shards shards) {
+        this.shards = shards;
         this.config = config;
     }
 
@@ -70,6 +85,27 @@ public final class ApiVersionsApi implements ApiFamily {
                             .setMinVersion(minVersion)
                             .setMaxVersion(api.maxVersion()));
         }
+        addFeatures(response);
         return response;
+    }
+
+    private void addFeatures(ApiVersionsResponseData response) {
+        int clusterVersion = shards.getImage().clusterVersion();
+        response.setFinalizedFeaturesEpoch(clusterVersion);
+        for (Feature feature : FEATURES) {
+            short level = (short) feature.level();
+            response.supportedFeatures()
+                    .add(new ApiVersionsResponseData.SupportedFeatureKey()
+                            .setName(feature.name())
+                            .setMinVersion(level)
+                            .setMaxVersion(level));
+            if (clusterVersion >= feature.clusterVersion()) {
+                response.finalizedFeatures()
+                        .add(new ApiVersionsResponseData.FinalizedFeatureKey()
+                                .setName(feature.name())
+                                .setMinVersionLevel(level)
+                                .setMaxVersionLevel(level));
+            }
+        }
     }
 }

@@ -19,8 +19,9 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Gives each idempotent producer a new ID. It keeps one whole block in reserve, so that producers can start while no
- * controller is active. The blocks belong to the first shard's event loop.
+ * Gives each idempotent producer a new ID. A transactional producer gets its ID from its coordinator. It keeps one
+ * whole block in reserve, so that producers can start while no controller is active. The blocks belong to the first
+ * shard's event loop.
  */
 public final class ProducerIdApi implements ApiFamily {
     private static final int BLOCK_COUNT = 2;
@@ -55,8 +56,9 @@ public final class ProducerIdApi implements ApiFamily {
                 0,
                 5,
                 InitProducerIdRequestData.class,
-                new AccessRule.Conditional<>(ProducerIdApi::isAllowed, Errors.CLUSTER_AUTHORIZATION_FAILED),
-                this::initProducerId);
+                new AccessRule.Conditional<>(
+                        (_, permissions) -> isAllowed(permissions), Errors.CLUSTER_AUTHORIZATION_FAILED),
+                (_, context) -> loop.execute(() -> addRequest(context)));
     }
 
     public void startPrefetching() {
@@ -67,20 +69,9 @@ public final class ProducerIdApi implements ApiFamily {
         stopped = true;
     }
 
-    private static boolean isAllowed(InitProducerIdRequestData request, Permissions permissions) {
-        // A transactional producer is rejected in any case, with its own error.
-        return request.transactionalId() != null
-                || permissions.isAllowedOnAnyTopic(AclOperation.WRITE)
+    private static boolean isAllowed(Permissions permissions) {
+        return permissions.isAllowedOnAnyTopic(AclOperation.WRITE)
                 || permissions.isAllowedOnCluster(AclOperation.IDEMPOTENT_WRITE);
-    }
-
-    private void initProducerId(InitProducerIdRequestData request, RequestContext context) {
-        if (request.transactionalId() != null) {
-            // Clients report this error to the application. They retry the coordinator errors without a limit.
-            sendError(context, Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
-        } else {
-            loop.execute(() -> addRequest(context));
-        }
     }
 
     private void addRequest(RequestContext context) {

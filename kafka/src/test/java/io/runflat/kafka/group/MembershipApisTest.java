@@ -132,8 +132,6 @@ class MembershipApisTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 6})
     void rejectsOtherKeyTypesWithoutRetry(int version) {
-        assertThat(findCoordinator(1, version).errorMessage()).contains("does not support transactions");
-        assertThat(findCoordinator(1, version).errorCode()).isEqualTo(Errors.CLUSTER_AUTHORIZATION_FAILED.code());
         assertThat(findCoordinator(2, version).errorMessage()).contains("does not support share groups");
         assertThat(findCoordinator(9, version).errorCode()).isEqualTo(Errors.INVALID_REQUEST.code());
     }

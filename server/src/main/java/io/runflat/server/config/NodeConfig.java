@@ -4,6 +4,7 @@ import io.runflat.common.Endpoint;
 import io.runflat.controller.ControllerConfig;
 import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.groups.model.GroupConfig;
+import io.runflat.groups.model.TransactionConfig;
 import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.lifecycle.BrokerIdentity;
 import io.runflat.metadata.TopicDefaults;
@@ -205,7 +206,11 @@ public final class NodeConfig {
                 values.getValue(Settings.GROUP_CONSUMER_HEARTBEAT_INTERVAL_MS),
                 values.getValue(Settings.GROUP_MAX_SIZE),
                 values.getValue(Settings.GROUP_MEMORY_BYTES),
-                values.getValue(Settings.OFFSETS_SNAPSHOT_MIN_BYTES));
+                values.getValue(Settings.OFFSETS_SNAPSHOT_MIN_BYTES),
+                new TransactionConfig(
+                        values.getValue(Settings.TRANSACTION_MAX_TIMEOUT_MS),
+                        values.getValue(Settings.TRANSACTIONAL_ID_EXPIRATION_MS),
+                        values.getValue(Settings.TRANSACTION_MEMORY_BYTES)));
     }
 
     private Listeners validateController() {
@@ -266,6 +271,7 @@ public final class NodeConfig {
         values.deriveDefault(Settings.QUEUED_MAX_REQUEST_BYTES, queueBytes);
         values.deriveDefault(Settings.QUEUED_MAX_RESPONSE_BYTES, queueBytes);
         values.deriveDefault(Settings.GROUP_MEMORY_BYTES, queueBytes);
+        values.deriveDefault(Settings.TRANSACTION_MEMORY_BYTES, queueBytes);
         // The disk threads and the kernel's network processing need half of the cores. But one shard on two cores has
         // no
         // capacity for a burst; see journal/latency-budget.md.

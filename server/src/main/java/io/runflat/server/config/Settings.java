@@ -271,6 +271,24 @@ final class Settings {
             createLongRange(MIB, Long.MAX_VALUE),
             null,
             "Heap for groups, members and committed offsets. Default: 1/32 of the memory, from 32 MiB to 256 MiB.");
+    static final Setting<Integer> TRANSACTION_MAX_TIMEOUT_MS = define(
+            "transaction.max.timeout.ms",
+            BROKER,
+            createIntRange(1, MAX_VALUE),
+            GROUPS.transactions().maxTimeoutMs(),
+            "The highest `transaction.timeout.ms` of a producer.");
+    static final Setting<Long> TRANSACTIONAL_ID_EXPIRATION_MS = define(
+            "transactional.id.expiration.ms",
+            BROKER,
+            createLongRange(1, Long.MAX_VALUE),
+            GROUPS.transactions().idExpirationMs(),
+            "How long an unused transactional ID is kept.");
+    static final Setting<Long> TRANSACTION_MEMORY_BYTES = define(
+            "transaction.memory.bytes",
+            BROKER,
+            createLongRange(MIB, Long.MAX_VALUE),
+            null,
+            "Heap for transactional IDs and their partitions. Default: that of `group.memory.bytes`.");
 
     static final Setting<Integer> BROKER_SESSION_TIMEOUT_MS = define(
             "broker.session.timeout.ms",

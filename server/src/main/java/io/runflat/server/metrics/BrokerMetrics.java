@@ -53,6 +53,9 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
         collectCompactionMetrics(scrape);
         scrape.addValue(Metric.METADATA_VERSION, image.version());
         scrape.addValue(Metric.GROUP_MEMORY_BYTES, node.getGroupCoordinators().getMemoryBytes());
+        scrape.addValue(
+                Metric.TRANSACTION_MEMORY_BYTES,
+                node.getGroupCoordinators().getTransactions().getMemoryBytes());
         scrape.addFlag(
                 Metric.CONTROLLER_CONNECTED, node.getLifecycle().getActiveControllerId() != MetadataLog.NO_LEADER);
         scrape.addCounts(

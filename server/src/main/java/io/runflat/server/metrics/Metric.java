@@ -97,6 +97,13 @@ enum Metric {
     ISR_SHRINK_PROPOSALS_TOTAL(
             BROKER, COUNTER, "Proposals of this broker's leaders to remove a lagging or disconnected follower."),
     GROUP_MEMORY_BYTES(BROKER, GAUGE, "Estimated heap of the consumer groups, which `group.memory.bytes` limits."),
+    TRANSACTION_MEMORY_BYTES(
+            BROKER, GAUGE, "Estimated heap of the transactional IDs, which `transaction.memory.bytes` limits."),
+    TRANSACTIONS_TOTAL(
+            BROKER,
+            COUNTER,
+            "Decisions that this broker's coordinators have written: `commit`, `abort` or `timeout`.",
+            "outcome"),
     CONTROLLER_CONNECTED(BROKER, GAUGE, "1 if the broker knows the active controller."),
     RETENTION_PAUSED(
             BROKER,

@@ -76,6 +76,7 @@ public final class BrokerNode {
                 config.groups(),
                 config.topicDefaults(),
                 replicaManager,
+                replicaManager.getTransactionRouter(),
                 environment.transport(),
                 controllerChannel,
                 lifecycle.getClusterClock(),

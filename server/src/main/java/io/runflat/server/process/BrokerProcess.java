@@ -10,6 +10,7 @@ import io.runflat.kafka.connection.RequestMetrics;
 import io.runflat.kafka.group.GroupApis;
 import io.runflat.kafka.record.BatchFilter;
 import io.runflat.kafka.security.ConnectionCounter;
+import io.runflat.kafka.transaction.TransactionApis;
 import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.server.config.NodeConfig;
 import io.runflat.server.node.BrokerEnvironment;
@@ -77,7 +78,9 @@ final class BrokerProcess extends NodeProcess {
                 node.getShards(),
                 node.getControllerChannel(),
                 node.getDirectories(),
-                List.of(new GroupApis(node.getGroupCoordinators(), node.getShards())),
+                List.of(
+                        new GroupApis(node.getGroupCoordinators(), node.getShards()),
+                        new TransactionApis(node.getGroupCoordinators().getTransactions(), node.getShards())),
                 new KafkaEnvironment(Runtime.getRuntime().maxMemory(), ThreadEventLoop::start, new SecureRandom()));
         node.getLifecycle().getPeerMonitor().setUnresponsivePeerListener(kafkaServer::triggerMetadataRefresh);
         RequestMetrics requests = kafkaServer.getMetrics();

@@ -4,6 +4,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.groups.model.GroupConfig;
+import io.runflat.groups.model.TransactionConfig;
 import io.runflat.kafka.record.BatchFilter;
 import io.runflat.lifecycle.BrokerIdentity;
 import io.runflat.lifecycle.ControllerChannel;
@@ -63,7 +64,8 @@ public final class SimulatedBroker extends SimulatedMachine {
             300,
             10,
             GroupConfig.DEFAULTS.memoryBytes(),
-            2_048);
+            2_048,
+            TransactionConfig.DEFAULTS);
 
     /** Observes each process that has opened its directories. */
     public interface NodeListener {

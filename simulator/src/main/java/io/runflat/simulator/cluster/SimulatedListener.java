@@ -6,6 +6,7 @@ import io.runflat.kafka.KafkaServer;
 import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.kafka.group.GroupApis;
 import io.runflat.kafka.security.SecurityConfig;
+import io.runflat.kafka.transaction.TransactionApis;
 import io.runflat.lifecycle.MetadataListener;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.replication.Shard;
@@ -43,7 +44,9 @@ final class SimulatedListener {
                 node.getShards(),
                 node.getControllerChannel(),
                 node.getDirectories(),
-                List.of(new GroupApis(node.getGroupCoordinators(), node.getShards())),
+                List.of(
+                        new GroupApis(node.getGroupCoordinators(), node.getShards()),
+                        new TransactionApis(node.getGroupCoordinators().getTransactions(), node.getShards())),
                 new KafkaEnvironment(
                         HEAP_BYTES,
                         _ -> workerLoop,

@@ -1,0 +1,110 @@
+package io.runflat.groups.transaction;
+
+import io.runflat.common.PartitionId;
+import io.runflat.common.ScheduledTask;
+import io.runflat.coordinator.CoordinatorError;
+import io.runflat.groups.model.ItemErrors;
+import io.runflat.groups.model.TransactionalCommitRequest;
+import io.runflat.replication.transaction.TransactionRequest.RegisterParticipant;
+import io.runflat.replication.transaction.TransactionResponse;
+import io.runflat.replication.transaction.TransactionResponse.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One TxnOffsetCommit. Its offsets are written after the grant, while the registration commits, and it succeeds once
+ * both are committed. Owned by the event loop of the group's shard.
+ */
+public final class TransactionalCommit {
+    /** Validates the member and writes the pending offsets. */
+    public interface OffsetWriter {
+        void writeOffsets(long number, Consumer<ItemErrors<PartitionId>> callback);
+    }
+
+    private static final long NO_NUMBER = 0;
+
+    private final OffsetWriter writer;
+    private final Consumer<ItemErrors<PartitionId>> callback;
+    private final List<ScheduledTask> tasks = new ArrayList<>();
+    private long grantedNumber = NO_NUMBER;
+    private boolean isRegistered;
+    private @Nullable ItemErrors<PartitionId> writeResult;
+    private boolean isComplete;
+
+    private TransactionalCommit(OffsetWriter writer, Consumer<ItemErrors<PartitionId>> callback) {
+        this.writer = writer;
+        this.callback = callback;
+    }
+
+    /** @param coordinatorId the partition of the transactional ID */
+    public static void startCommit(
+            TransactionContext context,
+            PartitionId coordinatorId,
+            TransactionalCommitRequest request,
+            OffsetWriter writer,
+            Consumer<ItemErrors<PartitionId>> callback) {
+        TransactionalCommit commit = new TransactionalCommit(writer, callback);
+        // Without canAdd, the first response is already final.
+        for (boolean acceptsGrant : request.canAdd() ? List.of(true, false) : List.of(false)) {
+            RegisterParticipant registration = new RegisterParticipant(
+                    request.transactionalId(),
+                    request.producer().producerId(),
+                    request.producer().epoch(),
+                    context.partition().getId(),
+                    context.shard().getImage().version(),
+                    request.canAdd(),
+                    acceptsGrant);
+            commit.tasks.add(context.repeatRequest(coordinatorId, registration, commit::handleResponse));
+        }
+        commit.tasks.add(context.getLoop()
+                .scheduleMs(
+                        context.config().commitTimeoutMs(),
+                        () -> commit.failCommit(CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS)));
+    }
+
+    private void handleResponse(TransactionResponse response) {
+        switch (response.status()) {
+            case GRANTED, REGISTERED -> handleNumber(response);
+            case FENCED -> failCommit(CoordinatorError.PRODUCER_FENCED);
+            case UNKNOWN_PRODUCER -> failCommit(CoordinatorError.INVALID_PRODUCER_ID_MAPPING);
+            default -> failCommit(CoordinatorError.TRANSACTION_ABORTABLE);
+        }
+    }
+
+    private void handleNumber(TransactionResponse response) {
+        if (grantedNumber != NO_NUMBER && grantedNumber != response.number()) {
+            failCommit(CoordinatorError.TRANSACTION_ABORTABLE);
+            return;
+        }
+        isRegistered |= response.status() == Status.REGISTERED;
+        if (grantedNumber == NO_NUMBER) {
+            grantedNumber = response.number();
+            writer.writeOffsets(grantedNumber, result -> {
+                writeResult = result;
+                completeIfCommitted();
+            });
+        } else {
+            completeIfCommitted();
+        }
+    }
+
+    private void completeIfCommitted() {
+        if (writeResult != null && (isRegistered || writeResult.error() != CoordinatorError.NONE)) {
+            completeCommit(writeResult);
+        }
+    }
+
+    private void failCommit(CoordinatorError error) {
+        completeCommit(ItemErrors.createUniform(error));
+    }
+
+    private void completeCommit(ItemErrors<PartitionId> result) {
+        if (!isComplete) {
+            isComplete = true;
+            tasks.forEach(ScheduledTask::cancel);
+            callback.accept(result);
+        }
+    }
+}

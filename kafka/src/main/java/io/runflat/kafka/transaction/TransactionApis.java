@@ -1,0 +1,218 @@
+package io.runflat.kafka.transaction;
+
+import io.runflat.common.PartitionId;
+import io.runflat.coordinator.CoordinatorError;
+import io.runflat.groups.TransactionCoordinators;
+import io.runflat.groups.model.ProducerEpoch;
+import io.runflat.kafka.api.AccessRule;
+import io.runflat.kafka.api.ApiFamily;
+import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.Permissions;
+import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.group.GroupErrors;
+import io.runflat.kafka.group.ResolvedTopic;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.metadata.security.AclOperation;
+import io.runflat.replication.Shards;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData.AddPartitionsToTxnPartitionResult;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData.AddPartitionsToTxnTopicResult;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+
+/** The requests of transactional producers to their coordinator, and those of {@link TransactionAdminApis}. */
+public final class TransactionApis implements ApiFamily {
+    private static final int FIRST_FENCED_INIT_VERSION = 4;
+    private static final int FIRST_FENCED_VERSION = 2;
+    private static final int FIRST_EPOCH_BUMP_VERSION = 5;
+
+    private final TransactionCoordinators coordinators;
+    private final Shards shards;
+
+    public TransactionApis(TransactionCoordinators coordinators, Shards shards) {
+        this.coordinators = coordinators;
+        this.shards = shards;
+    }
+
+    @Override
+    public void registerHandlers(ApiRegistry registry) {
+        registry.registerVariant(
+                ApiKeys.INIT_PRODUCER_ID,
+                InitProducerIdRequestData.class,
+                request -> request.transactionalId() != null,
+                AccessRule.requireTransactionalIdWrite(InitProducerIdRequestData::transactionalId),
+                this::initProducer);
+        // Only Kafka's brokers send later versions.
+        registry.registerApi(
+                ApiKeys.ADD_PARTITIONS_TO_TXN,
+                0,
+                3,
+                AddPartitionsToTxnRequestData.class,
+                AccessRule.requireTransactionalIdWrite(AddPartitionsToTxnRequestData::v3AndBelowTransactionalId),
+                this::addPartitions);
+        registry.registerApi(
+                ApiKeys.ADD_OFFSETS_TO_TXN,
+                0,
+                4,
+                AddOffsetsToTxnRequestData.class,
+                AccessRule.requireTransactionalIdWrite(AddOffsetsToTxnRequestData::transactionalId),
+                AccessRule.requireGroupOperation(AclOperation.READ, AddOffsetsToTxnRequestData::groupId)
+                        .guardHandler(this::addOffsets));
+        registry.registerApi(
+                ApiKeys.END_TXN,
+                0,
+                5,
+                EndTxnRequestData.class,
+                AccessRule.requireTransactionalIdWrite(EndTxnRequestData::transactionalId),
+                this::endTransaction);
+        new TransactionAdminApis(coordinators, shards).registerHandlers(registry);
+    }
+
+    private void initProducer(InitProducerIdRequestData request, RequestContext context) {
+        if (request.transactionalId().isEmpty() || (request.producerId() < 0) != (request.producerEpoch() < 0)) {
+            context.sendResponse(new InitProducerIdResponseData()
+                    .setErrorCode(Errors.INVALID_REQUEST.code())
+                    .setProducerEpoch(ProducerEpoch.NONE.epoch()));
+            return;
+        }
+        coordinators.initProducer(
+                request.transactionalId(),
+                request.producerId() < 0
+                        ? ProducerEpoch.NONE
+                        : new ProducerEpoch(request.producerId(), request.producerEpoch()),
+                request.transactionTimeoutMs(),
+                context.getOrigin(),
+                result -> sendResult(
+                        context,
+                        result.error(),
+                        FIRST_FENCED_INIT_VERSION,
+                        0,
+                        error -> new InitProducerIdResponseData()
+                                .setErrorCode(error.code())
+                                .setProducerId(result.producer().producerId())
+                                .setProducerEpoch(result.producer().epoch())));
+    }
+
+    private void addPartitions(AddPartitionsToTxnRequestData request, RequestContext context) {
+        ClusterImage image = shards.getImage();
+        Permissions permissions = context.getPermissions();
+        Set<PartitionId> partitionIds = new LinkedHashSet<>();
+        List<ResolvedTopic> topics = new ArrayList<>();
+        boolean isValid = true;
+        for (var topic : request.v3AndBelowTopics()) {
+            ResolvedTopic resolved = topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME)
+                    ? new ResolvedTopic(null, Errors.TOPIC_AUTHORIZATION_FAILED)
+                    : ResolvedTopic.resolveTopic(image, permissions, AclOperation.WRITE, topic.name(), Uuid.ZERO_UUID);
+            topics.add(resolved);
+            for (int index : topic.partitions()) {
+                PartitionId partitionId = resolved.findPartitionId(index);
+                if (partitionId == null) {
+                    isValid = false;
+                } else {
+                    partitionIds.add(partitionId);
+                }
+            }
+        }
+        if (!isValid) {
+            context.sendResponse(createAddResponse(request, topics, Errors.OPERATION_NOT_ATTEMPTED));
+            return;
+        }
+        coordinators.addPartitions(
+                request.v3AndBelowTransactionalId(),
+                new ProducerEpoch(request.v3AndBelowProducerId(), request.v3AndBelowProducerEpoch()),
+                List.copyOf(partitionIds),
+                context.getOrigin(),
+                result -> sendResult(
+                        context,
+                        result,
+                        FIRST_FENCED_VERSION,
+                        partitionIds.size(),
+                        error -> createAddResponse(request, topics, error)));
+    }
+
+    /** @param topics parallel to those of {@code request} */
+    private static ApiMessage createAddResponse(
+            AddPartitionsToTxnRequestData request, List<ResolvedTopic> topics, Errors error) {
+        AddPartitionsToTxnResponseData response = new AddPartitionsToTxnResponseData();
+        Iterator<ResolvedTopic> resolvedTopics = topics.iterator();
+        for (var topic : request.v3AndBelowTopics()) {
+            ResolvedTopic resolved = resolvedTopics.next();
+            AddPartitionsToTxnTopicResult result = new AddPartitionsToTxnTopicResult().setName(topic.name());
+            // The collection is a hash table, which repeated keys would make quadratic.
+            for (int index : new LinkedHashSet<>(topic.partitions())) {
+                Errors partitionError = resolved.findPartitionId(index) == null ? resolved.missingError() : error;
+                result.resultsByPartition()
+                        .add(new AddPartitionsToTxnPartitionResult()
+                                .setPartitionIndex(index)
+                                .setPartitionErrorCode(partitionError.code()));
+            }
+            response.resultsByTopicV3AndBelow().add(result);
+        }
+        return response;
+    }
+
+    private void addOffsets(AddOffsetsToTxnRequestData request, RequestContext context) {
+        coordinators.addGroup(
+                request.transactionalId(),
+                new ProducerEpoch(request.producerId(), request.producerEpoch()),
+                request.groupId(),
+                context.getOrigin(),
+                result -> sendResult(
+                        context,
+                        result,
+                        FIRST_FENCED_VERSION,
+                        0,
+                        error -> new AddOffsetsToTxnResponseData().setErrorCode(error.code())));
+    }
+
+    private void endTransaction(EndTxnRequestData request, RequestContext context) {
+        coordinators.endTransaction(
+                request.transactionalId(),
+                new ProducerEpoch(request.producerId(), request.producerEpoch()),
+                request.committed(),
+                context.getVersion() >= FIRST_EPOCH_BUMP_VERSION,
+                context.getOrigin(),
+                result -> sendResult(
+                        context,
+                        result.error(),
+                        FIRST_FENCED_VERSION,
+                        0,
+                        error -> new EndTxnResponseData()
+                                .setErrorCode(error.code())
+                                .setProducerId(result.producer().producerId())
+                                .setProducerEpoch(result.producer().epoch())));
+    }
+
+    /** @param firstFencedVersion the API's first version that has {@code PRODUCER_FENCED} */
+    private static void sendResult(
+            RequestContext context,
+            CoordinatorError result,
+            int firstFencedVersion,
+            int itemCount,
+            Function<Errors, ApiMessage> createResponse) {
+        if (result == CoordinatorError.NETWORK_EXCEPTION) {
+            context.closeConnection("the request may belong to an earlier transaction, so the client must repeat it");
+            return;
+        }
+        Errors error = result == CoordinatorError.PRODUCER_FENCED && context.getVersion() < firstFencedVersion
+                ? Errors.INVALID_PRODUCER_EPOCH
+                : Errors.forCode(GroupErrors.toErrorCode(result));
+        context.buildResponse(itemCount, () -> createResponse.apply(error));
+    }
+}
