@@ -15,6 +15,7 @@ import io.runflat.replication.PartitionError;
 import io.runflat.replication.ReadBounds;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.OffsetRange;
+import io.runflat.storage.ProducerSummary;
 import io.runflat.storage.ReadStatus;
 import io.runflat.storage.TransactionHistory;
 import io.runflat.storage.history.TransactionTable;
@@ -139,6 +140,11 @@ public abstract class InMemoryPartition implements Partition {
         ReadBounds bounds = new ReadBounds(
                 isLeader() ? getCommittedLogStartOffset() : startOffset, highWatermark, getStableOffset());
         return isLeader() && !epochMarkerCommitted ? bounds.removeHighWatermark() : bounds;
+    }
+
+    @Override
+    public List<ProducerSummary> listProducers() {
+        return List.of();
     }
 
     @Override

@@ -36,6 +36,7 @@ import io.runflat.kafka.metadata.MetadataApis;
 import io.runflat.kafka.offset.DeleteRecordsApi;
 import io.runflat.kafka.offset.EpochEndApi;
 import io.runflat.kafka.offset.ListOffsetsApi;
+import io.runflat.kafka.offset.ProducerStateApis;
 import io.runflat.kafka.produce.ProduceApi;
 import io.runflat.kafka.produce.ProducerIdApi;
 import io.runflat.kafka.record.Decompressors;
@@ -138,6 +139,7 @@ public final class KafkaServer implements AutoCloseable {
                 new FetchApi(config.brokerId(), shards),
                 new ListOffsetsApi(shards, memory.getBudget(ClientMemory.Pool.LOOKUPS)),
                 new EpochEndApi(shards),
+                new ProducerStateApis(shards),
                 new DeleteRecordsApi(shards, adminChannel),
                 new TopicApis(config.topicDefaults(), shards, adminChannel),
                 new DescribeConfigsApi(config, shards),

@@ -38,6 +38,11 @@ final class TestBatches {
                 Compression.NONE, 7, (short) 0, sequence, new SimpleRecord(1000, new byte[valueSize])));
     }
 
+    static byte[] createTransactionalBatch(long producerId, int valueSize, long timestamp) {
+        return copyBytes(MemoryRecords.withTransactionalRecords(
+                Compression.NONE, producerId, (short) 0, 0, new SimpleRecord(timestamp, new byte[valueSize])));
+    }
+
     /** Returns an edited copy with a correct length and checksum. */
     static byte[] editBatch(byte[] batch, Consumer<ByteBuffer> edit) {
         ByteBuffer buffer = ByteBuffer.wrap(batch.clone());

@@ -3,14 +3,19 @@ package io.runflat.replication;
 import io.runflat.common.BatchSink;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.OffsetRange;
+import io.runflat.storage.ProducerSummary;
 import io.runflat.storage.ReadStatus;
 import io.runflat.storage.TransactionHistory;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's committed records, and the proof that they are current. */
 public interface ReadablePartition extends PartitionStatus {
     ReadBounds getReadBounds();
+
+    /** Lists the producers with sequences, uncommitted batches included. */
+    List<ProducerSummary> listProducers();
 
     /** Valid until the end of the current task. */
     TransactionHistory getTransactionHistory();

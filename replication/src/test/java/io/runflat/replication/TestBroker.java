@@ -18,6 +18,7 @@ import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.Impairment;
 import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.replication.shard.ReplicaManager;
+import io.runflat.replication.transaction.TransactionRouter;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.IoLoops;
 import io.runflat.storage.PartitionLog;
@@ -89,6 +90,7 @@ final class TestBroker {
     ForwardingPolicy otherClientsForwarding = ForwardingPolicy.NEVER;
     boolean clientsHaveOtherPartitions;
     boolean batchesViolateTopicRules;
+    TransactionalClient transactionalClient;
     ByteBuf forbiddenBatch;
 
     /** Whether the response to the last append counts as written only once all earlier appends have completed. */
@@ -280,6 +282,10 @@ final class TestBroker {
         return manager.hasLeaseFromAfter(timeNanos);
     }
 
+    TransactionRouter getTransactionRouter() {
+        return manager.getTransactionRouter();
+    }
+
     void stopReads() {
         manager.stopReads();
     }
@@ -381,6 +387,7 @@ final class TestBroker {
             AppendOrigin origin = connectionId == NO_CONNECTION ? null : createOrigin(connectionId, getResponseTimeMs);
             AppendRequest request = new AppendRequest(origin, 30_000)
                     .setBatch(batch, 0, BATCH_SIZE)
+                    .setTransactionalClient(transactionalClient)
                     .setViolatesTopicRules(batchesViolateTopicRules || batch.equals(forbiddenBatch));
             submitter.accept(request, (error, baseOffset, logAppendTimeMs) -> {
                 responseTimeMs[0] = shardLoop.getClock().getMonotonicMs();

@@ -82,6 +82,10 @@ final class TestCluster implements ControllerChannel {
     int forcedElectionEpoch = -1;
     int clusterVersion = ClusterVersion.LATEST;
     boolean topicDeleted;
+
+    /** If not negative, the leader epoch of an offsets topic with one partition on broker 4. */
+    int coordinatorEpoch = -1;
+
     BrokerOverrides overrides = BrokerOverrides.EMPTY;
     SecurityImage security = SecurityImage.EMPTY;
 
@@ -204,6 +208,25 @@ final class TestCluster implements ControllerChannel {
                 : CommitRule.ALL_MEMBERS;
     }
 
+    private TopicInfo createOffsetsTopic() {
+        PartitionInfo partition = new PartitionInfo(
+                List.of(4),
+                List.of(getBroker(4).directory.getId()),
+                List.of(),
+                List.of(4),
+                4,
+                coordinatorEpoch,
+                /* partitionEpoch= */ coordinatorEpoch,
+                1,
+                1,
+                PartitionInfo.NO_BROKER,
+                /* recovering= */ false,
+                -1,
+                List.of());
+        return new TopicInfo(
+                new TopicId(9, 9), TopicInfo.OFFSETS_TOPIC_NAME, TopicConfig.DEFAULT, List.of(partition), null);
+    }
+
     private ClusterImage createImage() {
         TreeMap<Integer, BrokerInfo> brokerInfos = new TreeMap<>();
         brokers.forEach(broker -> brokerInfos.put(broker.id, broker.createInfo()));
@@ -234,16 +257,15 @@ final class TestCluster implements ControllerChannel {
                 commitRule != null ? commitRule : getDefaultCommitRule());
         TopicInfo topic = new TopicInfo(
                 topicId, topicName, topicConfig, Collections.nCopies(partitionCount, partition), topicCreation);
+        TreeMap<TopicId, TopicInfo> topics = new TreeMap<>(topicDeleted ? Map.of() : Map.of(topic.id(), topic));
+        if (coordinatorEpoch >= 0) {
+            TopicInfo offsetsTopic = createOffsetsTopic();
+            topics.put(offsetsTopic.id(), offsetsTopic);
+        }
+        TreeMap<String, TopicInfo> topicsByName = new TreeMap<>();
+        topics.values().forEach(info -> topicsByName.put(info.name(), info));
         return new ClusterImage(
-                1,
-                version,
-                brokerInfos,
-                new TreeMap<>(topicDeleted ? Map.of() : Map.of(topic.id(), topic)),
-                new TreeMap<>(topicDeleted ? Map.of() : Map.of(topic.name(), topic)),
-                security,
-                overrides,
-                new TreeMap<>(),
-                clusterVersion);
+                1, version, brokerInfos, topics, topicsByName, security, overrides, new TreeMap<>(), clusterVersion);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.runflat.storage;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordBatches;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,8 @@ public interface ProducerHistory {
      * expired.
      */
     long findExpiredEndOffset(long producerId);
+
+    List<ProducerSummary> listProducers();
 
     /** Classifies the batch at {@code index}. One without a producer ID is always next in sequence. */
     default long classifyBatch(ByteBuf source, int index) {

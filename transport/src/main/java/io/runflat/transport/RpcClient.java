@@ -5,9 +5,9 @@ import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.ScheduledTask;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,11 @@ public final class RpcClient<Q, R> {
     private final RpcProtocol<Q, R> protocol;
     private final EventLoop loop;
     private final Connection connection;
-    private final Deque<Call> openCalls = new ArrayDeque<>();
+
+    /** By request ID, oldest first. */
+    private final SequencedMap<Long, Call> openCalls = new LinkedHashMap<>();
+
+    private long sentCount;
     private @Nullable String closeReason;
 
     public RpcClient(
@@ -36,17 +40,18 @@ public final class RpcClient<Q, R> {
      * connection is closed, or {@code timeoutMs} has passed since this call and since the last partial response.
      */
     public void sendRequest(Q request, long timeoutMs, Consumer<R> callback) {
-        String reason = closeReason;
+        long id = protocol.getRequestId(request);
+        String reason = openCalls.containsKey(id) ? "an open request has the ID " + id : closeReason;
         if (reason != null) {
             loop.execute(() -> callback.accept(protocol.createFailure(request, reason)));
             return;
         }
         Call call = new Call(request, timeoutMs, callback);
-        openCalls.add(call);
+        openCalls.put(id == RpcProtocol.IN_ORDER ? sentCount++ : id, call);
         call.restartTimeout();
         ByteBuf message = connection.allocateMessage(0);
         protocol.writeRequest(request, message);
-        connection.send(message);
+        connection.sendAtCycleEnd(message);
     }
 
     /** Like {@link #sendRequest}, and closes this client before {@code callback} runs. */
@@ -79,7 +84,8 @@ public final class RpcClient<Q, R> {
         if (closeReason == null) {
             closeReason = reason;
             connection.close();
-            for (Call call = openCalls.poll(); call != null; call = openCalls.poll()) {
+            while (!openCalls.isEmpty()) {
+                Call call = openCalls.pollFirstEntry().getValue();
                 call.completeCall(protocol.createFailure(call.request, reason));
             }
         }
@@ -120,14 +126,13 @@ public final class RpcClient<Q, R> {
         @Override
         public void onMessage(ByteBuf message) {
             if (!openCalls.isEmpty()) {
-                R response = protocol.readResponse(message, openCalls.element().request);
-                for (Iterator<Call> calls = openCalls.iterator(); calls.hasNext(); ) {
-                    Call call = calls.next();
-                    if (protocol.isResponseTo(call.request, response)) {
-                        calls.remove();
-                        call.completeCall(response);
-                        return;
-                    }
+                Map.Entry<Long, Call> oldest = openCalls.firstEntry();
+                R response = protocol.readResponse(message, oldest.getValue().request);
+                boolean isInOrder = protocol.getRequestId(oldest.getValue().request) == RpcProtocol.IN_ORDER;
+                Call call = openCalls.remove(isInOrder ? oldest.getKey() : protocol.getResponseId(response));
+                if (call != null) {
+                    call.completeCall(response);
+                    return;
                 }
             }
             throw new MalformedDataException("A response matches none of the " + openCalls.size() + " open requests");
@@ -135,7 +140,7 @@ public final class RpcClient<Q, R> {
 
         @Override
         public void onPartialMessage() {
-            openCalls.forEach(Call::restartTimeout);
+            openCalls.values().forEach(Call::restartTimeout);
         }
 
         @Override

@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 
 /** The messages of a service that sends one response of type {@code R} for each request of type {@code Q}. */
 public interface RpcProtocol<Q, R> {
+    long IN_ORDER = -1;
+
     void writeRequest(Q request, ByteBuf message);
 
     /**
@@ -17,8 +19,13 @@ public interface RpcProtocol<Q, R> {
     /** Returns the result of a request without a response. The service may have executed it. */
     R createFailure(Q request, String reason);
 
-    /** A service that responds out of order compares an ID here. */
-    default boolean isResponseTo(Q request, R response) {
-        return true;
+    /** A service that responds out of order gives each open request its own ID, which is not negative. */
+    default long getRequestId(Q request) {
+        return IN_ORDER;
+    }
+
+    /** Returns the {@link #getRequestId ID} of the request that {@code response} is for. */
+    default long getResponseId(R response) {
+        return IN_ORDER;
     }
 }

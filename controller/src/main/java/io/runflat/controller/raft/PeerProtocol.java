@@ -33,8 +33,13 @@ final class PeerProtocol {
         }
 
         @Override
-        public boolean isResponseTo(Request request, Response response) {
-            return request.callId() == response.callId();
+        public long getRequestId(Request request) {
+            return request.callId();
+        }
+
+        @Override
+        public long getResponseId(Response response) {
+            return response.callId();
         }
     };
 

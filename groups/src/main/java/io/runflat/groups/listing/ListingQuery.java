@@ -43,8 +43,13 @@ record ListingQuery(
         }
 
         @Override
-        public boolean isResponseTo(ListingQuery request, Response response) {
-            return request.queryId() == response.queryId();
+        public long getRequestId(ListingQuery request) {
+            return request.queryId();
+        }
+
+        @Override
+        public long getResponseId(Response response) {
+            return response.queryId();
         }
     };
 

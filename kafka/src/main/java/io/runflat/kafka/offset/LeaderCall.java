@@ -21,6 +21,10 @@ final class LeaderCall {
         void runAction(Partition leader, LeaderCall call);
     }
 
+    /** Runs on a follower too. */
+    @FunctionalInterface
+    interface AnyRoleAction extends Action {}
+
     private final Shard shard;
     private final PartitionId partitionId;
     private final int leaderEpoch;
@@ -90,7 +94,7 @@ final class LeaderCall {
             return;
         }
         Errors error = Partitions.checkLeader(partition, leaderEpoch);
-        if (error == Errors.NONE) {
+        if (error == Errors.NONE || (action instanceof AnyRoleAction && !partition.isClosed())) {
             action.runAction(partition, this);
         } else if (!partition.isClosed() && partition.isLeadershipExpected()) {
             retryOrFail(error);

@@ -35,10 +35,12 @@ import io.runflat.storage.EpochHistory;
 import io.runflat.storage.LogConfig;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
+import io.runflat.storage.ProducerSummary;
 import io.runflat.storage.ReadStatus;
 import io.runflat.storage.RemoteHead;
 import io.runflat.storage.RemoteLog;
 import io.runflat.storage.TransactionHistory;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -443,6 +445,11 @@ final class Replica implements Partition, PartitionLog.Listener {
     @Override
     public EpochHistory getEpochHistory() {
         return log.getEpochHistory();
+    }
+
+    @Override
+    public List<ProducerSummary> listProducers() {
+        return log.getProducerHistory().listProducers();
     }
 
     @Override

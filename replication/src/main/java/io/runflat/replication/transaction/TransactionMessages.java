@@ -31,8 +31,13 @@ final class TransactionMessages {
         }
 
         @Override
-        public boolean isResponseTo(Call call, Reply reply) {
-            return call.callId() == reply.callId();
+        public long getRequestId(Call call) {
+            return call.callId();
+        }
+
+        @Override
+        public long getResponseId(Reply reply) {
+            return reply.callId();
         }
     };
 

@@ -9,11 +9,13 @@ import io.runflat.common.MalformedDataException;
 import io.runflat.common.RangeChecksum;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.ProducerHistory;
+import io.runflat.storage.ProducerSummary;
 import io.runflat.storage.RememberedBatch;
 import io.runflat.storage.file.FormatVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +91,18 @@ public final class ProducerTable implements ProducerHistory {
     public boolean containsProducer(long producerId) {
         int row = findRow(producerId);
         return row != MISSING && rows.getBatchCount(row) > 0;
+    }
+
+    @Override
+    public List<ProducerSummary> listProducers() {
+        return IntStream.range(0, rows.getRowCount())
+                .filter(row -> rows.getBatchCount(row) > 0)
+                .mapToObj(row -> new ProducerSummary(
+                        rows.getWord(row, PRODUCER_ID),
+                        rows.getEpoch(row),
+                        (rows.getNextSequence(row) - 1) & Integer.MAX_VALUE,
+                        rows.getWord(row, APPEND_TIME)))
+                .toList();
     }
 
     public int getProducerCount() {

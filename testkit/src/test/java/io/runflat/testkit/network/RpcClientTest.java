@@ -74,6 +74,14 @@ class RpcClientTest implements RpcProtocol<Integer, Integer> {
     }
 
     @Test
+    void requestWithTheIdOfAnOpenOneFails() {
+        client.sendRequest(2, RpcClient.NO_TIMEOUT, results::add);
+        sendResponse(2);
+
+        assertThat(results).containsExactly(-2, 2);
+    }
+
+    @Test
     void unexpectedResponseClosesTheConnection() {
         sendResponse(3);
 
@@ -114,7 +122,12 @@ class RpcClientTest implements RpcProtocol<Integer, Integer> {
     }
 
     @Override
-    public boolean isResponseTo(Integer request, Integer response) {
-        return request.equals(response);
+    public long getRequestId(Integer request) {
+        return request.longValue();
+    }
+
+    @Override
+    public long getResponseId(Integer response) {
+        return response.longValue();
     }
 }

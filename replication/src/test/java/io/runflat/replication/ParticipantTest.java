@@ -1,0 +1,377 @@
+package io.runflat.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.RecordBatches;
+import io.runflat.common.TransactionalProducerIds;
+import io.runflat.replication.TestBroker.AppendResult;
+import io.runflat.replication.admission.DuplicateDetector;
+import io.runflat.replication.transaction.Participant;
+import io.runflat.replication.transaction.TransactionRequest;
+import io.runflat.replication.transaction.TransactionRequest.ApplyDecision;
+import io.runflat.replication.transaction.TransactionRequest.QueryTransaction;
+import io.runflat.replication.transaction.TransactionRequest.RegisterParticipant;
+import io.runflat.replication.transaction.TransactionResponse;
+import io.runflat.replication.transaction.TransactionResponse.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The rules of {@code spec/transactions.pml} on a leader. The test is the coordinator, on broker 4. */
+class ParticipantTest {
+    private static final long PRODUCER_ID = TransactionalProducerIds.createId(0, 7);
+    private static final short TRANSACTIONAL_FLAG = 0x10;
+    private static final TransactionalClient V1_CLIENT = new TransactionalClient("billing", false);
+    private static final TransactionalClient V2_CLIENT = new TransactionalClient("billing", true);
+    private static final Predicate<TransactionRequest> GRANT = matchRegistration(true);
+    private static final Predicate<TransactionRequest> REGISTRATION = matchRegistration(false);
+    private static final Predicate<TransactionRequest> QUERY = QueryTransaction.class::isInstance;
+
+    private record HeldRequest(TransactionRequest request, Consumer<TransactionResponse> callback) {}
+
+    private final TestCluster cluster = new TestCluster();
+    private final TestBroker coordinator = cluster.getBroker(4);
+    private final List<HeldRequest> heldRequests = new ArrayList<>();
+    private TransactionalClient client = V2_CLIENT;
+
+    @BeforeEach
+    void startCoordinator() {
+        cluster.coordinatorEpoch = 0;
+        cluster.publishImage();
+        coordinator
+                .getTransactionRouter()
+                .setOffsetsTopicHandler((_, request, callback) -> heldRequests.add(new HeldRequest(request, callback)));
+    }
+
+    @Test
+    void batchIsAppendedAfterTheGrantAndAcknowledgedAfterTheRegistration() {
+        AppendResult result = sendBatch(0, 0);
+        assertThat(getLeader().getLogEndOffset()).isZero();
+
+        respond(GRANT, Status.GRANTED, 1);
+        assertThat(getLeader().getHighWatermark()).isEqualTo(1);
+        assertThat(result.isDone()).isFalse();
+
+        respond(REGISTRATION, Status.REGISTERED, 1);
+        assertThat(result.error).isEqualTo(PartitionError.NONE);
+        assertThat(sendBatch(0, 1).error).isEqualTo(PartitionError.NONE);
+        assertThat(heldRequests).isEmpty();
+    }
+
+    @Test
+    void lastStableOffsetPassesATransactionWhenItsControlBatchCommits() {
+        cluster.commitValues(1);
+        openTransaction(0, 1);
+        cluster.commitValues(2);
+        assertThat(getLeader().getReadBounds()).isEqualTo(new ReadBounds(0, 3, 1));
+
+        stallFollowers(true);
+        AtomicReference<Status> first = sendDecision(0, 1, 1, true);
+        AtomicReference<Status> repeated = sendDecision(0, 1, 1, true);
+        assertThat(getLeader().getReadBounds()).isEqualTo(new ReadBounds(0, 3, 1));
+        assertThat(first).hasNullValue();
+        assertThat(repeated).hasNullValue();
+
+        stallFollowers(false);
+        assertThat(List.of(first.get(), repeated.get())).containsOnly(Status.APPLIED);
+        assertThat(getLeader().getReadBounds()).isEqualTo(new ReadBounds(0, 4, 4));
+        cluster.waitForCatchUp(2);
+        assertThat(cluster.getBroker(2).getPartition().getReadBounds()).isEqualTo(new ReadBounds(0, 4, 4));
+    }
+
+    @Test
+    void lastStableOffsetIsNotBelowTheLogStart() {
+        openTransaction(0, 1);
+        cluster.commitValues(1, 2);
+
+        cluster.getBroker(1).execute(() -> getLeader().advanceLogStartOffset(2, 1_000, _ -> {}));
+        cluster.waitUntil(() -> getLeader().getCommittedLogStartOffset() == 2);
+
+        assertThat(getLeader().getReadBounds()).isEqualTo(new ReadBounds(2, 3, 2));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "FENCED, INVALID_PRODUCER_EPOCH",
+        "UNKNOWN_PRODUCER, INVALID_PRODUCER_ID_MAPPING",
+        "NOT_IN_TRANSACTION, TRANSACTION_ABORTABLE"
+    })
+    void rejectedRegistrationAppendsNothing(Status status, PartitionError expectedError) {
+        AppendResult result = sendBatch(0, 0);
+
+        respond(REGISTRATION, status, 0);
+
+        assertThat(result.error).isEqualTo(expectedError);
+        assertThat(getLeader().getLogEndOffset()).isZero();
+    }
+
+    @Test
+    void batchOfAnotherTransactionalIdDoesNotUseTheRegistration() {
+        openTransaction(0, 1);
+        client = new TransactionalClient("other", true);
+
+        AppendResult result = sendBatch(0, 1);
+        respond(REGISTRATION, Status.UNKNOWN_PRODUCER, 0);
+
+        assertThat(result.error).isEqualTo(PartitionError.INVALID_PRODUCER_ID_MAPPING);
+        client = null;
+        assertThat(sendBatch(0, 1).error).isEqualTo(PartitionError.TRANSACTIONAL_ID_MISSING);
+        assertThat(getLeader().getLogEndOffset()).isEqualTo(1);
+    }
+
+    @Test
+    void controlBatchFencesTheRetryOfAnOlderEpoch() {
+        openTransaction(0, 1);
+        sendDecision(0, 1, 1, false);
+
+        assertThat(sendBatch(0, 0).error).isEqualTo(PartitionError.INVALID_PRODUCER_EPOCH);
+    }
+
+    @Test
+    void registrationOfAnEndedTransactionAdmitsNoBatch() {
+        client = V1_CLIENT;
+        openTransaction(0, 1);
+        sendDecision(0, 0, 1, true);
+
+        AppendResult result = sendBatch(0, 1);
+        respond(REGISTRATION, Status.REGISTERED, 1);
+        assertThat(getLeader().getLogEndOffset()).isEqualTo(2);
+
+        respond(REGISTRATION, Status.REGISTERED, 2);
+        assertThat(result.baseOffset).isEqualTo(2);
+    }
+
+    @Test
+    void repeatedDecisionDoesNotEndTheNextTransaction() {
+        client = V1_CLIENT;
+        openTransaction(0, 1);
+        sendDecision(0, 0, 1, false);
+        sendBatch(0, 1);
+        respond(REGISTRATION, Status.REGISTERED, 2);
+
+        assertThat(sendDecision(0, 0, 1, false)).hasValue(Status.APPLIED);
+
+        assertThat(getLeader().getReadBounds()).isEqualTo(new ReadBounds(0, 3, 2));
+    }
+
+    @Test
+    void decisionOfAnOlderEpochDoesNotEndTheOpenTransaction() {
+        openTransaction(3, 4);
+
+        assertThat(sendDecision(1, 2, 2, false)).hasValue(Status.APPLIED);
+
+        assertThat(getLeader().getReadBounds()).isEqualTo(new ReadBounds(0, 1, 0));
+    }
+
+    @Test
+    void decisionOfAReplacedCoordinatorIsRefused() {
+        openTransaction(0, 1);
+        cluster.coordinatorEpoch = 1;
+        cluster.publishImage(1);
+
+        assertThat(sendDecision(0, 1, 1, false)).hasValue(Status.RETRY);
+
+        assertThat(getLeader().getLogEndOffset()).isEqualTo(1);
+    }
+
+    @Test
+    void batchWaitsForTheEndOfAnOlderEpochsTransaction() {
+        openTransaction(0, 1);
+        AppendResult result = sendBatch(1, 0);
+        respond(REGISTRATION, Status.REGISTERED, 2);
+        assertThat(result.isDone()).isFalse();
+
+        sendDecision(0, 1, 1, false);
+
+        assertThat(result.baseOffset).isEqualTo(2);
+        assertThat(isAborted(0)).isTrue();
+    }
+
+    @Test
+    void decisionWaitsForTheAbortOfAnOlderEpochsOrphan() {
+        sendBatch(0, 0);
+        respond(GRANT, Status.GRANTED, 1);
+
+        assertThat(sendDecision(1, 2, 2, true)).hasValue(Status.RETRY);
+        respond(QUERY, Status.ORPHANED, 0);
+
+        assertThat(sendDecision(1, 2, 2, true)).hasValue(Status.APPLIED);
+        assertThat(isAborted(0)).isTrue();
+    }
+
+    @Test
+    void batchWhoseRegistrationFailsAfterTheGrantIsAbortedAtOnce() {
+        AppendResult result = sendBatch(0, 0);
+        respond(GRANT, Status.GRANTED, 1);
+
+        respond(REGISTRATION, Status.FENCED, 0);
+        respond(QUERY, Status.ORPHANED, 0);
+
+        assertThat(result.error).isEqualTo(PartitionError.INVALID_PRODUCER_EPOCH);
+        assertThat(isAborted(0)).isTrue();
+        assertThat(getLeader().getReadBounds()).isEqualTo(new ReadBounds(0, 2, 2));
+    }
+
+    @Test
+    void newLeaderQueriesAnOpenTransaction() {
+        sendBatch(0, 0);
+        respond(GRANT, Status.GRANTED, 1);
+
+        electSuccessor();
+        respond(QUERY, Status.ORPHANED, 0);
+
+        assertThat(isAborted(0)).isTrue();
+    }
+
+    @Test
+    void leaderRepeatsItsQuery() {
+        openTransaction(0, 1);
+        cluster.scheduler.runForMs(2 * Participant.QUERY_INTERVAL_MS);
+        respond(QUERY, Status.PENDING, 0);
+        assertThat(getLeader().getLogEndOffset()).isEqualTo(1);
+
+        cluster.scheduler.runForMs(Participant.QUERY_INTERVAL_MS);
+        respond(QUERY, Status.ORPHANED, 0);
+
+        assertThat(isAborted(0)).isTrue();
+    }
+
+    @Test
+    void lateQueryResponseDoesNotAbortTheNextTransaction() {
+        openTransaction(0, 1);
+        electSuccessor();
+        sendDecision(0, 1, 1, true);
+        openTransaction(1, 2);
+
+        respond(QUERY, Status.ORPHANED, 0);
+
+        assertThat(getLeader().getReadBounds()).isEqualTo(new ReadBounds(0, 3, 2));
+    }
+
+    @Test
+    void newLeaderAcknowledgesADuplicateOnlyAfterItsOwnRegistration() {
+        AppendResult original = sendBatch(0, 0);
+        respond(GRANT, Status.GRANTED, 1);
+        electSuccessor();
+        assertThat(original.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+
+        AppendResult retry = sendBatch(0, 0);
+        respond(GRANT, Status.GRANTED, 1);
+        assertThat(retry.isDone()).isFalse();
+
+        respond(REGISTRATION, Status.REGISTERED, 1);
+        assertThat(retry.error).isEqualTo(PartitionError.NONE);
+        assertThat(getLeader().getLogEndOffset()).isEqualTo(1);
+    }
+
+    @Test
+    void registrationIsRepeatedAtOnceForANewCoordinator() {
+        AppendResult result = sendBatch(0, 0);
+        heldRequests.clear();
+
+        cluster.coordinatorEpoch = 1;
+        cluster.publishImage();
+        respond(REGISTRATION, Status.REGISTERED, 1);
+
+        assertThat(result.error).isEqualTo(PartitionError.NONE);
+    }
+
+    @Test
+    void silentCoordinatorCausesARetriableError() {
+        AppendResult result = sendBatch(0, 0);
+        respond(GRANT, Status.GRANTED, 1);
+
+        assertThat(cluster.waitForResult(result).error).isEqualTo(PartitionError.REQUEST_TIMED_OUT);
+    }
+
+    /** Sequences continue across the transactions of one epoch, also after the row has expired. */
+    @ParameterizedTest
+    @CsvSource({"false, NONE", "true, OUT_OF_ORDER_SEQUENCE_NUMBER"})
+    void unknownProducerContinuesItsSequenceOnlyWithoutEpochsPerTransaction(
+            boolean isVersion2, PartitionError expectedError) {
+        client = isVersion2 ? V2_CLIENT : V1_CLIENT;
+        AppendResult result = sendBatch(0, 9);
+        respond(REGISTRATION, Status.REGISTERED, 1);
+        assertThat(cluster.waitForResult(result).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        cluster.waitForResult(sendBatch(0, 9));
+        cluster.scheduler.runForMs(DuplicateDetector.SEQUENCE_ERROR_DELAY_MS);
+
+        assertThat(sendBatch(0, 9).error).isEqualTo(expectedError);
+    }
+
+    private static Predicate<TransactionRequest> matchRegistration(boolean acceptsGrant) {
+        return request -> request instanceof RegisterParticipant register && register.acceptsGrant() == acceptsGrant;
+    }
+
+    private Partition getLeader() {
+        return cluster.getBroker(cluster.leader).getPartition();
+    }
+
+    private boolean isAborted(long offset) {
+        return getLeader().getTransactionHistory().isAborted(PRODUCER_ID, offset);
+    }
+
+    private void electSuccessor() {
+        cluster.waitForCatchUp(2);
+        heldRequests.clear();
+        cluster.electLeader(2, cluster.isr);
+        cluster.waitUntil(() -> getLeader().isEpochMarkerCommitted());
+    }
+
+    private void stallFollowers(boolean isStalled) {
+        cluster.getBroker(2).setDiskStalled(isStalled);
+        cluster.getBroker(3).setDiskStalled(isStalled);
+        waitForMessages();
+    }
+
+    private void openTransaction(int epoch, long number) {
+        AppendResult result = sendBatch(epoch, 0);
+        respond(REGISTRATION, Status.REGISTERED, number);
+        heldRequests.removeIf(held -> GRANT.test(held.request()));
+        assertThat(result.error).isEqualTo(PartitionError.NONE);
+    }
+
+    private AppendResult sendBatch(int epoch, int sequence) {
+        TestBroker leader = cluster.getBroker(cluster.leader);
+        ByteBuf batch = leader.createBatch(100L * epoch + sequence, PRODUCER_ID, epoch, sequence);
+        RecordBatches.setAttributesAndMaxTimestamp(batch, 0, TRANSACTIONAL_FLAG, 0);
+        leader.transactionalClient = client;
+        leader.grantLease(60_000);
+        AppendResult result = leader.appendBatch(batch, /* connectionId= */ 1);
+        waitForMessages();
+        return result;
+    }
+
+    private AtomicReference<Status> sendDecision(int epoch, int resultEpoch, long number, boolean isCommit) {
+        AtomicReference<Status> status = new AtomicReference<>();
+        ApplyDecision decision =
+                new ApplyDecision(PRODUCER_ID, (short) epoch, (short) resultEpoch, number, isCommit, 0);
+        coordinator.execute(() -> coordinator
+                .getTransactionRouter()
+                .sendRequest(0, TestCluster.PARTITION_ID, decision, response -> status.set(response.status())));
+        waitForMessages();
+        return status;
+    }
+
+    /** Responds to the newest request that matches {@code filter}. */
+    private void respond(Predicate<TransactionRequest> filter, Status status, long number) {
+        HeldRequest held = heldRequests.reversed().stream()
+                .filter(candidate -> filter.test(candidate.request()))
+                .findFirst()
+                .orElseThrow(() -> new AssertionError("No matching request among " + heldRequests));
+        heldRequests.remove(held);
+        coordinator.execute(() -> held.callback().accept(new TransactionResponse(status, number)));
+        waitForMessages();
+    }
+
+    private void waitForMessages() {
+        cluster.scheduler.runForMs(50);
+    }
+}
