@@ -285,7 +285,7 @@ class RepairTest {
         return broker.getLog().getDamage().findCorruptRange(0);
     }
 
-    private static void corruptSegment(TestBroker broker, long position) throws IOException {
+    static void corruptSegment(TestBroker broker, long position) throws IOException {
         broker.fileSystem.corruptByte(findFile(broker, ".log"), position);
     }
 

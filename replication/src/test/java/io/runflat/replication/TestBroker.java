@@ -47,6 +47,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 
 /** A broker's storage and replication on a simulated disk and network. */
@@ -461,6 +462,10 @@ final class TestBroker {
 
     /** Returns the values of the committed batches that are not gaps. */
     List<Long> readRecords() {
+        return readRecords((source, index) -> source.getLong(index + RecordBatches.HEADER_SIZE));
+    }
+
+    List<Long> readRecords(BiFunction<ByteBuf, Integer, Long> decodeBatch) {
         List<Long> records = new ArrayList<>();
         long[] nextOffset = {getPartition().getLogStartOffset()};
         long deadlineMs = scheduler.getNowMs() + 10_000;
@@ -471,7 +476,7 @@ final class TestBroker {
                         index < startIndex + length;
                         index += RecordBatches.getSize(source, index)) {
                     if (!RecordBatches.isGap(source, index)) {
-                        records.add(source.getLong(index + RecordBatches.HEADER_SIZE));
+                        records.add(decodeBatch.apply(source, index));
                     }
                 }
                 nextOffset[0] = endOffset;

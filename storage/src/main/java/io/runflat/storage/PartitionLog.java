@@ -120,8 +120,15 @@ public interface PartitionLog extends BatchReader {
     /**
      * Like {@link #truncateTo}, but also removes committed records and lowers the committed offset. {@code position} is
      * above the start offset. Producers are forgotten if all their remembered batches are removed.
+     *
+     * @param reopened the transactions that start below {@code position} and lose their control batch. The log itself
+     *     remembers only the aborted ones
      */
-    void rollBackTo(LogPosition position);
+    void rollBackTo(LogPosition position, List<OpenTransaction> reopened);
+
+    default void rollBackTo(LogPosition position) {
+        rollBackTo(position, List.of());
+    }
 
     /** Changes whenever committed records are discarded, so that their offsets may be reused. */
     int getGeneration();

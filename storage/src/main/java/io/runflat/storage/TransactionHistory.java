@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The transactions of a log, which each replica derives from its batches. It rolls back with truncation and outlives
  * retention. A log replaces this object, so callers must not keep it.
  */
-public interface TransactionHistory {
+public interface TransactionHistory extends AbortedBatches {
     /**
      * Includes the effects of uncommitted batches. A producer without an open transaction expires 15 minutes after its
      * last control batch.
@@ -26,15 +26,15 @@ public interface TransactionHistory {
      */
     long getLastStableOffset(long highWatermark);
 
-    /**
-     * Returns whether the transactional batch at {@code baseOffset}, which is between the log start and the last stable
-     * offset, is aborted.
-     */
-    boolean isAborted(long producerId, long baseOffset);
+    /** Returns an immutable copy of the present aborts, which any thread may use. */
+    AbortedBatches copyAbortedBatches();
 
     /**
-     * Returns false after a rollback has removed a committed control batch, until the log installs a snapshot. A
-     * transaction whose commit batch was removed is then not open here, although it is in the log.
+     * Returns the offset below which {@link #isAborted} has forgotten the batches that compaction has removed. A range
+     * that is not clean up to it must be neither served nor compacted.
      */
-    boolean isComplete();
+    long getPurgeOffset();
+
+    /** Returns false only if no committed batch at or above {@code offset} is transactional. */
+    boolean mayHaveBatchFrom(long offset);
 }

@@ -25,7 +25,7 @@ final class CrashModelTest {
 
     @Test
     void recoversAStateNoOlderThanTheDurableOne() {
-        LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT).parallel().forEach(CrashModelTest::runSeed);
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT).parallel().forEach(seed -> runSeed(seed, false));
 
         assertThat(CodeProbes.getCounts())
                 .containsKeys(
@@ -49,13 +49,21 @@ final class CrashModelTest {
     }
 
     @Test
-    void replaysASeedExactly() {
-        assertThat(runSeed(FIRST_SEED)).isEqualTo(runSeed(FIRST_SEED));
+    void recoversTheTransactionsOfItsBatches() {
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT / 2).parallel().forEach(seed -> runSeed(seed, true));
+
+        assertThat(CodeProbes.getCounts())
+                .containsKeys("storage.control_batch_truncated", "storage.first_batch_truncated");
     }
 
-    private static long runSeed(long seed) {
+    @Test
+    void replaysASeedExactly() {
+        assertThat(runSeed(FIRST_SEED, false)).isEqualTo(runSeed(FIRST_SEED, false));
+    }
+
+    private static long runSeed(long seed, boolean hasTransactions) {
         try {
-            return new Run(seed).runRestarts();
+            return new Run(seed, hasTransactions).runRestarts();
         } catch (AssertionError | RuntimeException e) {
             throw new AssertionError("Seed " + seed + " failed: " + e.getMessage(), e);
         }
@@ -67,11 +75,11 @@ final class CrashModelTest {
         private final List<ModelledLog> logs = new ArrayList<>();
         private int lastEpoch;
 
-        Run(long seed) {
+        Run(long seed, boolean hasTransactions) {
             storage = new SimulatedStorage(seed);
             random = storage.scheduler.createRandom();
             for (int count = random.nextInt(1, 7); logs.size() < count; ) {
-                logs.add(new ModelledLog(storage, random, logs.size(), () -> ++lastEpoch));
+                logs.add(new ModelledLog(storage, random, logs.size(), () -> ++lastEpoch, hasTransactions));
             }
         }
 

@@ -21,6 +21,7 @@ final class ModelledLog {
     private final int partitionIndex;
     private final IntSupplier epochSource;
     private final ModelledRanges ranges;
+    private final boolean hasTransactions;
 
     /** Every state that a crash may leave, oldest first. */
     private final List<LogModel> states = new ArrayList<>(List.of(LogModel.EMPTY));
@@ -28,12 +29,18 @@ final class ModelledLog {
     private long durableStartOffset;
     private long highestStartOffset;
 
-    ModelledLog(SimulatedStorage storage, RandomGenerator random, int partitionIndex, IntSupplier epochSource) {
+    ModelledLog(
+            SimulatedStorage storage,
+            RandomGenerator random,
+            int partitionIndex,
+            IntSupplier epochSource,
+            boolean hasTransactions) {
+        this.hasTransactions = hasTransactions;
         this.storage = storage;
         this.random = random;
         this.partitionIndex = partitionIndex;
         this.epochSource = epochSource;
-        this.ranges = new ModelledRanges(random);
+        this.ranges = new ModelledRanges(random, hasTransactions);
     }
 
     void applyRandomOperation() {
@@ -71,6 +78,7 @@ final class ModelledLog {
             changeBypass(log.getBypass());
         } else {
             checkRandomRead(log);
+            checkProducers(log);
         }
     }
 
@@ -190,6 +198,7 @@ final class ModelledLog {
     }
 
     private void checkProducers(PartitionLog log) {
+        ModelledTransactions.checkHistory(log, states.getLast().batches());
         for (long producerId = 0; producerId < PRODUCER_COUNT; producerId++) {
             List<TestBatch> batches =
                     states.getLast().listBatchesOfProducer(producerId).reversed();
@@ -229,6 +238,10 @@ final class ModelledLog {
                     random.nextLong(1_000),
                     producerId,
                     states.getLast().getNextSequence(producerId));
+            if (hasTransactions && random.nextBoolean()) {
+                batch = ModelledTransactions.createBatch(
+                        random, states.getLast().batches(), log.getEndPosition(), sizeBytes);
+            }
             batch.appendTo(log);
             if (isBypassed) {
                 ranges.recordBypassedBatch(batch);

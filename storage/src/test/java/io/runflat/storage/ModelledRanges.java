@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.file.FormatVersion;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +19,7 @@ final class ModelledRanges {
     static final long MIN_LOOKUP_TIMESTAMP_MS = 900;
 
     private final RandomGenerator random;
+    private final boolean hasTransactions;
 
     /** Skipped, and not reported as durably replaced. */
     private final Set<TestBatch> possiblyAbsent = new HashSet<>();
@@ -30,11 +32,12 @@ final class ModelledRanges {
     /** Where a skip or a whole replacement starts or ends. */
     private final Set<Long> boundaries = new HashSet<>();
 
-    ModelledRanges(RandomGenerator random) {
+    ModelledRanges(RandomGenerator random, boolean hasTransactions) {
         this.random = random;
+        this.hasTransactions = hasTransactions;
     }
 
-    /** Returns the model after the skip. The batches in the skipped range have no producer. */
+    /** Returns the model after the skip. The batches in the skipped range have no idempotent producer. */
     LogModel skipRange(PartitionLog log, LogModel model, int newEpoch) {
         LogModel result = model;
         for (int count = random.nextInt(1, 30); count > 0; count--) {
@@ -47,6 +50,10 @@ final class ModelledRanges {
                     random.nextLong(1_000),
                     -1,
                     0);
+            if (hasTransactions && random.nextBoolean()) {
+                batch = ModelledTransactions.createBatch(
+                        random, result.batches(), result.getEndPosition(), batch.sizeBytes());
+            }
             possiblyAbsent.add(batch);
             result = result.withBatch(batch);
         }
@@ -55,11 +62,18 @@ final class ModelledRanges {
         // The commit reaches the WAL only as a part of the skip.
         log.advanceCommittedOffset(log.getEndOffset());
         SnapshotPiece own = log.createCommittedSnapshot().encodePiece(0, FormatVersion.CURRENT);
-        log.skipTo(
-                log.receiveSnapshotPiece(
-                        new SnapshotPiece(result.getEndPosition(), true, true, own.formatVersion(), own.history())),
-                1_000,
-                0);
+        List<byte[]> pieces = new ArrayList<>(List.of(own.history()));
+        pieces.addAll(ModelledTransactions.encodePieces(result.batches()));
+        LogSnapshot snapshot = null;
+        for (int index = 0; index < pieces.size(); index++) {
+            snapshot = log.receiveSnapshotPiece(new SnapshotPiece(
+                    result.getEndPosition(),
+                    index == 0,
+                    index == pieces.size() - 1,
+                    own.formatVersion(),
+                    pieces.get(index)));
+        }
+        log.skipTo(snapshot, 1_000, 0);
         return result;
     }
 

@@ -95,7 +95,7 @@ final class RollbackTest {
     private void startStorage(long seed) {
         storage = new SimulatedStorage(seed).startDirectory();
         random = storage.scheduler.createRandom();
-        ranges = new ModelledRanges(random);
+        ranges = new ModelledRanges(random, false);
         storage.createLog(0);
     }
 

@@ -3,7 +3,9 @@ package io.runflat.storage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.runflat.common.ControlBatches;
 import io.runflat.common.RecordBatches;
+import io.runflat.common.TransactionalProducerIds;
 import java.util.SplittableRandom;
 
 /**
@@ -17,7 +19,22 @@ public record TestBatch(
         int sizeBytes,
         long timestampMs,
         long producerId,
-        int baseSequence) {
+        int baseSequence,
+        Control control) {
+
+    /** Makes the batch a control batch, whose transaction number is its end offset. */
+    public record Control(boolean isCommit, long firstOffset) {}
+
+    public TestBatch(
+            int epoch,
+            long baseOffset,
+            int recordCount,
+            int sizeBytes,
+            long timestampMs,
+            long producerId,
+            int baseSequence) {
+        this(epoch, baseOffset, recordCount, sizeBytes, timestampMs, producerId, baseSequence, null);
+    }
 
     static final int COMPRESSIBLE_REMAINDER = 7;
 
@@ -33,7 +50,23 @@ public record TestBatch(
         return baseOffset + recordCount;
     }
 
+    boolean isTransactional() {
+        return TransactionalProducerIds.isTransactional(producerId);
+    }
+
     public ByteBuf encodeBatch() {
+        if (control != null) {
+            ByteBuf batch = ControlBatches.writeBatch(
+                    Unpooled.buffer(),
+                    producerId,
+                    (short) 0,
+                    control.isCommit,
+                    getEndOffset(),
+                    control.firstOffset,
+                    timestampMs);
+            RecordBatches.setPosition(batch, 0, epoch, baseOffset);
+            return batch;
+        }
         byte[] bytes = new byte[sizeBytes];
         new SplittableRandom(baseOffset * 31 + epoch + timestampMs).nextBytes(bytes);
         for (int index = 0; isCompressible() && index < bytes.length; index++) {
@@ -47,7 +80,11 @@ public record TestBatch(
                 .writeLong(timestampMs)
                 .writeLong(timestampMs);
         buffer.writeLong(producerId).writeShort(0).writeInt(baseSequence).writeInt(recordCount);
-        RecordBatches.setAttributesAndMaxTimestamp(buffer.writerIndex(sizeBytes), 0, (short) 0, timestampMs);
+        RecordBatches.setAttributesAndMaxTimestamp(
+                buffer.writerIndex(sizeBytes),
+                0,
+                isTransactional() ? RecordBatches.TRANSACTIONAL_FLAG : 0,
+                timestampMs);
         return buffer;
     }
 

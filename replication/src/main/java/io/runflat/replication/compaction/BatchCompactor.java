@@ -128,7 +128,12 @@ final class BatchCompactor {
         if (keyLength == RecordFilter.NO_KEY) {
             return true;
         }
-        if (hasFlag(offset)
+        if (keyLength == TransactionFilter.CONTROL_KEY) {
+            // Above the clean offset, a rollback finds the transactions that it reopens by their control batches.
+            if (!isTombstone) {
+                return offset >= mapEndOffset;
+            }
+        } else if (hasFlag(offset)
                 ? supersededFlags.get((int) (offset - mapStartOffset))
                 : keys.findOffset(bytes, keyIndex, keyLength) > offset) {
             return false;

@@ -55,6 +55,7 @@ final class CompactionPass {
     private final long planTimeNanos;
     private final long planEndOffset;
     private final List<HeldRange> ranges;
+    private final RecordFilter filter;
     private final BatchCompactor compactor;
     private final PeerBatchReader peerReader;
     private final Consumer<Boolean> callback;
@@ -94,7 +95,8 @@ final class CompactionPass {
         this.planTimeNanos = loop.getClock().getMonotonicNanos();
         this.planEndOffset = log.getCommittedOffset();
         this.ranges = new ArrayList<>(plan.ranges());
-        this.compactor = worker.createCompactor(plan);
+        this.filter = worker.createFilter(log);
+        this.compactor = worker.createCompactor(plan, filter);
         this.peerReader = new PeerBatchReader(replica, transport, Purpose.COMPACTION);
         this.callback = callback;
         this.generation = log.getGeneration();
@@ -117,7 +119,11 @@ final class CompactionPass {
 
     private void measureWindow(BacklogMeasurement measurement, LongConsumer callback) {
         measurement.measureWindow(
-                plan.ranges(), worker.createKeyWindow(plan), this::processPrefix, config.retentionBytes(), callback);
+                plan.ranges(),
+                worker.createKeyWindow(plan, filter),
+                this::processPrefix,
+                config.retentionBytes(),
+                callback);
     }
 
     private void mapKeys() {
@@ -132,7 +138,7 @@ final class CompactionPass {
         long heldOffset =
                 rangeIndex < ranges.size() ? ranges.get(rangeIndex).range().startOffset() : plan.dirtyEndOffset();
         if (mapEndOffset < heldOffset) {
-            mapAbsentKeys(new OffsetRange(mapEndOffset, heldOffset));
+            mapAbsentKeys(new OffsetRange(mapEndOffset, Math.min(heldOffset, plan.dirtyEndOffset())));
         } else {
             processChunk(mapEndOffset, (batches, _) -> compactor.mapKeys(batches), this::continueMapping);
         }

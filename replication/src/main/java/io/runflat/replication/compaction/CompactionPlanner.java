@@ -49,6 +49,9 @@ final class CompactionPlanner {
      */
     private final List<OffsetRange> blockedRanges;
 
+    /** A record at or above this offset may still be aborted, so it supersedes none. */
+    private final long lastStableOffset;
+
     private final long heldEndOffset;
     private final long expiredOffset;
 
@@ -65,12 +68,13 @@ final class CompactionPlanner {
                         .map(AbsentRange::range)
                         .toList()
                 : List.of();
+        this.lastStableOffset = log.getTransactionHistory().getLastStableOffset(Long.MAX_VALUE);
         List<HeldRange> ranges = log.getRanges().listHeldRanges();
         this.heldEndOffset = ranges.isEmpty() ? 0 : ranges.getLast().range().endOffset();
         long endOffset = -1;
         for (HeldRange held : ranges) {
             OffsetRange corrupt = log.getDamage().findCorruptRange(held.range().startOffset());
-            if (corrupt == null || corrupt.startOffset() >= held.range().endOffset()) {
+            if ((corrupt == null || corrupt.startOffset() >= held.range().endOffset()) && !hasForgottenAborts(held)) {
                 if (held.range().startOffset() != endOffset) {
                     sections.add(new ArrayList<>());
                 }
@@ -89,6 +93,13 @@ final class CompactionPlanner {
                 policy.deleteRetentionMs());
         this.expiredOffset =
                 history.updateExpiredOffset(findWitnessSequence(replica), nowMs, policy.deleteRetentionMs());
+    }
+
+    /** A pass would take the aborted records of such a range for committed ones. */
+    private boolean hasForgottenAborts(HeldRange held) {
+        long startOffset = Math.max(held.range().startOffset(), log.getStartOffset());
+        return held.times().compaction().getCleanOffset(startOffset)
+                < log.getTransactionHistory().getPurgeOffset();
     }
 
     private static long findWitnessSequence(ReplicaState replica) {
@@ -163,8 +174,9 @@ final class CompactionPlanner {
         for (List<HeldRange> run : joinSections()) {
             long cleanOffset =
                     findCleanOffset(run, skipBlockedRanges(run.getLast().range().endOffset(), 0));
-            long endOffset =
-                    skipBlockedRanges(measureBacklog(run, cleanOffset, 0).endOffset(), policy.minLagMs());
+            long endOffset = Math.min(
+                    lastStableOffset,
+                    skipBlockedRanges(measureBacklog(run, cleanOffset, 0).endOffset(), policy.minLagMs()));
             // The keys of an absent range may supersede any number of bytes, so the dirty ratio does not apply.
             if (endOffset > cleanOffset
                     && (hasBlockedOffset(cleanOffset, endOffset) || findDueOffset(run, cleanOffset, 0) > cleanOffset)) {
@@ -267,7 +279,7 @@ final class CompactionPlanner {
                         && !held.times().compaction().isCompacted()
                         && !isOlderThan(held, Math.min(policy.getMaxWaitMs(), segmentMs))
                         && range.startOffset() >= requestedOffset;
-                if (isActive || !isOlderThan(held, policy.minLagMs())) {
+                if (isActive || range.endOffset() > lastStableOffset || !isOlderThan(held, policy.minLagMs())) {
                     break;
                 }
                 isOverdue |= isOlderThan(held, policy.getMaxWaitMs());

@@ -4,6 +4,7 @@ import io.runflat.common.DirectoryHealth;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.storage.DataDirectory;
+import io.runflat.storage.PartitionLog;
 import io.runflat.storage.WorkClass;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -82,15 +83,20 @@ public final class CompactionWorker {
         });
     }
 
-    /** Requires the turn. */
-    KeyWindow createKeyWindow(CompactionPlan plan) {
-        return new KeyWindow(filter, new KeyMap(keyMapBytes, random.nextLong()), plan.purgeOffset());
+    /** Returns the filter for a pass that was planned from the present state of {@code log}. */
+    RecordFilter createFilter(PartitionLog log) {
+        return new TransactionFilter(filter, log);
     }
 
     /** Requires the turn. */
-    BatchCompactor createCompactor(CompactionPlan plan) {
+    KeyWindow createKeyWindow(CompactionPlan plan, RecordFilter logFilter) {
+        return new KeyWindow(logFilter, new KeyMap(keyMapBytes, random.nextLong()), plan.purgeOffset());
+    }
+
+    /** Requires the turn. */
+    BatchCompactor createCompactor(CompactionPlan plan, RecordFilter logFilter) {
         return new BatchCompactor(
-                filter,
+                logFilter,
                 new KeyMap(keyMapBytes, random.nextLong()),
                 keyMapBytes / 2,
                 plan.cleanOffset(),

@@ -50,7 +50,9 @@ final class KeyWindow {
 
     private boolean retainsRecord(long offset, byte[] bytes, int keyIndex, int keyLength, boolean isTombstone) {
         return keyLength == RecordFilter.NO_KEY
-                || (keys.findOffset(bytes, keyIndex, keyLength) == offset && !(isTombstone && offset < purgeOffset));
+                || (keyLength != TransactionFilter.CONTROL_KEY
+                        && keys.findOffset(bytes, keyIndex, keyLength) == offset
+                        && !(isTombstone && offset < purgeOffset));
     }
 
     private ScanResult visitRecords(ByteBuf batches, RecordFilter.RecordPredicate predicate) {

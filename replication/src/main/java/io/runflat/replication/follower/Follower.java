@@ -18,7 +18,9 @@ import io.runflat.storage.LogOutline;
 import io.runflat.storage.LogRanges;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.OffsetRange;
+import io.runflat.storage.OpenTransaction;
 import io.runflat.storage.PartitionLog;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +50,7 @@ public final class Follower implements LogComparison.Listener {
 
     private @Nullable InboundStream stream;
     private @Nullable LogComparison comparison;
+    private @Nullable QuarantineCopy quarantineCopy;
 
     /** Below this offset, the records match the leader's even if their markers have no ID. */
     private long comparedOffset;
@@ -56,7 +59,6 @@ public final class Follower implements LogComparison.Listener {
     private long subscribeTimeMs;
     private long electionDeadlineMs;
     private boolean stopped;
-    private boolean quarantining;
     private boolean admissionDeferred;
 
     public Follower(ReplicaState replica, ReplicationReceivers receivers, Runnable onAbsentRange) {
@@ -415,20 +417,22 @@ public final class Follower implements LogComparison.Listener {
                     replica,
                     replica.getDirectory().getPath());
         }
-        quarantining = true;
-        new QuarantineCopy(shard.getLoop(), replica.getDirectory(), log, offset, this::isStopped, isCopied -> {
-                    quarantining = false;
+        quarantineCopy =
+                new QuarantineCopy(shard.getLoop(), replica.getDirectory(), log, offset, this::isStopped, isCopied -> {
+                    List<OpenTransaction> reopened =
+                            Objects.requireNonNull(quarantineCopy).listSplitTransactions();
+                    quarantineCopy = null;
                     // Otherwise compaction or retention has changed the prefix, and the next attempt starts lower.
                     if (isCopied && Objects.equals(findRollbackPosition(position), position)) {
                         if (position == null) {
                             resetLog(EMPTY_LOG);
                         } else {
-                            log.rollBackTo(position);
+                            log.rollBackTo(position, reopened);
                         }
                     }
                     subscribeLater();
-                })
-                .startCopy();
+                });
+        quarantineCopy.startCopy();
     }
 
     /** Only an operator's forced election allows discarding committed records. */
@@ -470,7 +474,7 @@ public final class Follower implements LogComparison.Listener {
     }
 
     private void subscribe(ConnectionKind kind, LogPosition end) {
-        if (stopped || quarantining || comparison != null) {
+        if (stopped || quarantineCopy != null || comparison != null) {
             return;
         }
         BrokerInfo leader = shard.findBroker(replica.getInfo().leader());

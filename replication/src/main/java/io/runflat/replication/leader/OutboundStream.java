@@ -380,6 +380,9 @@ final class OutboundStream implements ReplicationSender.Stream {
             });
         }
         LeaderMessages.finishData(message, batchesIndex);
+        if (status == ReadStatus.LOST && TailJoinPolicy.hasLostTransactions(log, sentOffset)) {
+            return ReadStatus.FAILED;
+        }
         if (status == ReadStatus.LOST) {
             writeLostRange(message, log.getDamage().describeLostRange(sentOffset, endOffset));
             return ReadStatus.OK;

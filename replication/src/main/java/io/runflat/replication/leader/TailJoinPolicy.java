@@ -38,7 +38,14 @@ final class TailJoinPolicy {
                 && (hasFullDirectory(replica.getShard(), follower)
                         || hasAbsentRangeAbove(log, nextOffset)
                         || log.getRanges().findRemoteRange(Math.max(nextOffset, log.getStartOffset())) != null
+                        || hasLostTransactions(log, nextOffset)
                         || nextOffset < log.getRanges().getCompactedEndOffset());
+    }
+
+    /** Only a snapshot can tell a follower which transactions have started or ended in a lost range. */
+    static boolean hasLostTransactions(PartitionLog log, long nextOffset) {
+        return log.getDamage().findLostRange(nextOffset) != null
+                && log.getTransactionHistory().mayHaveBatchFrom(nextOffset);
     }
 
     /** The part of {@link #shouldSkip} that takes constant time. */

@@ -2,14 +2,19 @@ package io.runflat.replication.state;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.runflat.common.ControlBatches;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.EventLoop;
 import io.runflat.common.LogPosition;
+import io.runflat.common.RecordBatches;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.OffsetRange;
+import io.runflat.storage.OpenTransaction;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -29,6 +34,8 @@ public final class QuarantineCopy {
     private final String fileName;
     private final BooleanSupplier isCancelled;
     private final Consumer<Boolean> callback;
+    private final long startOffset;
+    private final List<OpenTransaction> splitTransactions = new ArrayList<>();
     private long nextOffset;
     private long filePosition;
 
@@ -46,6 +53,7 @@ public final class QuarantineCopy {
         this.directory = directory;
         this.log = log;
         this.end = log.getEndPosition();
+        this.startOffset = startOffset;
         this.nextOffset = Math.max(startOffset, log.getStartOffset());
         this.fileName =
                 "%s_%d_%d_%d_discarded.log".formatted(log.getPartitionId(), nextOffset, end.offset(), end.epoch());
@@ -55,6 +63,11 @@ public final class QuarantineCopy {
 
     public void startCopy() {
         loop.execute(this::copyBatches);
+    }
+
+    /** Returns the transactions that start below the copied batches and end in them. */
+    public List<OpenTransaction> listSplitTransactions() {
+        return List.copyOf(splitTransactions);
     }
 
     private void copyBatches() {
@@ -111,7 +124,18 @@ public final class QuarantineCopy {
     private ReadStatus readBatches(ByteBuf output) {
         return log.read(nextOffset, end.offset(), MAX_READ_BYTES, true, (source, index, length, endOffset) -> {
             output.writeBytes(source, index, length);
+            RecordBatches.visitBatches(source, index, index + length, nextOffset, endOffset, this::recordTransaction);
             nextOffset = endOffset;
         });
+    }
+
+    private boolean recordTransaction(ByteBuf source, int index) {
+        long firstOffset = RecordBatches.isControl(source, index)
+                ? ControlBatches.getFirstOffset(source, index)
+                : ControlBatches.NO_OFFSET;
+        if (firstOffset >= 0 && firstOffset < startOffset) {
+            splitTransactions.add(new OpenTransaction(RecordBatches.getProducerId(source, index), firstOffset));
+        }
+        return true;
     }
 }

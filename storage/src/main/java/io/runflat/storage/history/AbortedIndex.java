@@ -20,10 +20,6 @@ final class AbortedIndex {
         return List.copyOf(pages);
     }
 
-    boolean isEmpty() {
-        return pages.isEmpty();
-    }
-
     /** The control offset of {@code entry} is above all others. */
     void addEntry(AbortedTransaction entry) {
         if (pages.isEmpty() || pages.getLast().getEntryCount() >= AbortedPage.MAX_ENTRY_COUNT) {
@@ -56,12 +52,15 @@ final class AbortedIndex {
         return false;
     }
 
-    /** Removes the pages whose abort batches are all below {@code offset}. */
-    void removePagesBelow(long offset) {
+    /** Removes the pages whose abort batches are all below {@code offset}. Returns the end of those batches, or 0. */
+    long removePagesBelow(long offset) {
         int pageCount = findPage(offset);
-        if (pageCount > 0) {
-            replacePages(List.copyOf(pages.subList(pageCount, pages.size())));
+        if (pageCount == 0) {
+            return 0;
         }
+        long endOffset = pages.get(pageCount - 1).maxControlOffset + 1;
+        replacePages(List.copyOf(pages.subList(pageCount, pages.size())));
+        return endOffset;
     }
 
     /** Removes and returns the entries whose abort batches are at or above {@code offset}. */

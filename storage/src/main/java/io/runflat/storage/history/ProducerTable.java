@@ -8,9 +8,11 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RangeChecksum;
 import io.runflat.common.RecordBatches;
+import io.runflat.common.TransactionalProducerIds;
 import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.ProducerSummary;
 import io.runflat.storage.RememberedBatch;
+import io.runflat.storage.TransactionHistory;
 import io.runflat.storage.file.FormatVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -158,16 +160,27 @@ public final class ProducerTable implements ProducerHistory {
         inherited.expireRows(cutoffMs);
     }
 
-    /** Removes the producers whose last append was before {@code cutoffMs} and is below {@code committedOffset}. */
     public void expireProducers(long cutoffMs, long committedOffset) {
+        expireProducers(cutoffMs, committedOffset, TransactionTable.EMPTY);
+    }
+
+    /**
+     * Removes the producers whose last append was before {@code cutoffMs} and is below {@code committedOffset}, unless
+     * {@code transactions} still has them.
+     */
+    public void expireProducers(long cutoffMs, long committedOffset, TransactionHistory transactions) {
         int previousCount = rows.getRowCount();
         for (int row = previousCount - 1; row >= 0; row--) {
+            long producerId = rows.getWord(row, PRODUCER_ID);
+            boolean isTransactional = TransactionalProducerIds.isTransactional(producerId);
             boolean isExpired = rows.getWord(row, APPEND_TIME) < cutoffMs
-                    && rows.getBaseOffset(row, rows.getNewestSlot(row)) < committedOffset;
-            if (isExpired && rows.getBatchCount(row) > 0) {
+                    && rows.getBaseOffset(row, rows.getNewestSlot(row)) < committedOffset
+                    && !(isTransactional && transactions.findProducer(producerId) != null);
+            // A transactional ID would extend the interval of expired IDs over all new producers.
+            if (isExpired && !isTransactional && rows.getBatchCount(row) > 0) {
                 int slot = rows.getNewestSlot(row);
-                expired = expired.addProducer(
-                        rows.getWord(row, PRODUCER_ID), rows.getBaseOffset(row, slot) + rows.getRecordCount(row, slot));
+                expired =
+                        expired.addProducer(producerId, rows.getBaseOffset(row, slot) + rows.getRecordCount(row, slot));
             }
             if (isExpired || rows.getBatchCount(row) == 0) {
                 removeRow(row);

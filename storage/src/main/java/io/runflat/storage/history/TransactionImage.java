@@ -12,30 +12,30 @@ import java.util.List;
 /**
  * A {@link TransactionTable} at a committed offset, or one piece of it. Immutable and thread-safe.
  *
- * <p>A piece has the end of the control batches, the completeness flag, a count and as many producers, and a count and
- * as many pages. Times are written as ages.
+ * <p>A piece has the end of the control batches, the purge offset, a count and as many producers, and a count and as
+ * many pages. Times are written as ages.
  */
 public final class TransactionImage {
-    public static final TransactionImage EMPTY = new TransactionImage(0, true, List.of(), List.of(), 0);
+    public static final TransactionImage EMPTY = new TransactionImage(0, 0, List.of(), List.of(), 0);
 
     private static final int PRODUCER_BYTES = 5 * Long.BYTES + 2 * Short.BYTES;
     private static final int MAX_PRODUCERS_PER_PIECE = 2048;
     private static final int MAX_PAGES_PER_PIECE = 32;
 
     final long controlEndOffset;
-    final boolean isComplete;
+    final long purgeOffset;
     final List<TransactionalProducer> producers;
     final List<AbortedPage> pages;
     private final long captureTimeMs;
 
     TransactionImage(
             long controlEndOffset,
-            boolean isComplete,
+            long purgeOffset,
             List<TransactionalProducer> producers,
             List<AbortedPage> pages,
             long captureTimeMs) {
         this.controlEndOffset = controlEndOffset;
-        this.isComplete = isComplete;
+        this.purgeOffset = purgeOffset;
         this.producers = producers;
         this.pages = pages;
         this.captureTimeMs = captureTimeMs;
@@ -43,11 +43,16 @@ public final class TransactionImage {
 
     static TransactionImage decodePiece(ByteBuf input, long nowMs) {
         checkFormat(
-                input.isReadable(Long.BYTES + 1),
+                input.isReadable(2 * Long.BYTES),
                 "Transaction history is truncated: readableBytes=%s",
                 input.readableBytes());
         long controlEndOffset = input.readLong();
-        boolean isComplete = input.readBoolean();
+        long purgeOffset = input.readLong();
+        checkFormat(
+                0 <= purgeOffset && purgeOffset <= controlEndOffset,
+                "Purge offset is not below the last control batch: purgeOffset=%s, controlEndOffset=%s",
+                purgeOffset,
+                controlEndOffset);
         List<TransactionalProducer> producers = new ArrayList<>();
         for (int count = ElementCounts.readCount(input, PRODUCER_BYTES); count > 0; count--) {
             TransactionalProducer producer = new TransactionalProducer(
@@ -76,20 +81,20 @@ public final class TransactionImage {
                     pages.getLast().maxControlOffset,
                     controlEndOffset);
         }
-        return new TransactionImage(controlEndOffset, isComplete, producers, pages, nowMs);
+        return new TransactionImage(controlEndOffset, purgeOffset, producers, pages, nowMs);
     }
 
     /** Returns 0 for a log that never had a transaction. */
     int getPieceCount() {
         return Math.max(
-                controlEndOffset == 0 && isComplete ? 0 : 1,
+                controlEndOffset == 0 ? 0 : 1,
                 Math.max(
                         Math.ceilDiv(producers.size(), MAX_PRODUCERS_PER_PIECE),
                         Math.ceilDiv(pages.size(), MAX_PAGES_PER_PIECE)));
     }
 
     void encodePiece(int pieceIndex, ByteBuf output) {
-        output.writeLong(controlEndOffset).writeBoolean(isComplete);
+        output.writeLong(controlEndOffset).writeLong(purgeOffset);
         List<TransactionalProducer> pieceProducers = selectElements(producers, pieceIndex, MAX_PRODUCERS_PER_PIECE);
         output.writeInt(pieceProducers.size());
         for (TransactionalProducer producer : pieceProducers) {

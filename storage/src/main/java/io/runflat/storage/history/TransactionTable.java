@@ -8,6 +8,8 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.ControlBatches;
 import io.runflat.common.RecordBatches;
+import io.runflat.storage.AbortedBatches;
+import io.runflat.storage.OpenTransaction;
 import io.runflat.storage.TransactionHistory;
 import io.runflat.storage.TransactionalProducer;
 import java.util.ArrayDeque;
@@ -55,7 +57,7 @@ public final class TransactionTable implements TransactionHistory {
     /** No committed control batch is at or above this offset. */
     private long controlEndOffset;
 
-    private boolean isComplete = true;
+    private long purgeOffset;
 
     @Override
     public @Nullable TransactionalProducer findProducer(long producerId) {
@@ -92,8 +94,20 @@ public final class TransactionTable implements TransactionHistory {
     }
 
     @Override
-    public boolean isComplete() {
-        return isComplete;
+    public AbortedBatches copyAbortedBatches() {
+        AbortedIndex copy = new AbortedIndex();
+        abortedIndex.listPages().forEach(copy::addPage);
+        return copy::containsBatch;
+    }
+
+    @Override
+    public long getPurgeOffset() {
+        return purgeOffset;
+    }
+
+    @Override
+    public boolean mayHaveBatchFrom(long offset) {
+        return controlEndOffset > offset || !unstableTransactions.isEmpty();
     }
 
     /** The batch is transactional, and follows all batches that this table reflects. */
@@ -148,10 +162,19 @@ public final class TransactionTable implements TransactionHistory {
         }
     }
 
-    /** Reverts all batches at or above {@code offset}, as far as possible; see {@link #isComplete}. */
-    public void rollBackTo(long offset) {
-        isComplete &= controlEndOffset <= offset;
+    /** See {@link io.runflat.storage.PartitionLog#rollBackTo}. */
+    public void rollBackTo(long offset, List<OpenTransaction> reopened) {
         removeBatchesFrom(offset);
+        reopened.forEach(this::reopenTransaction);
+    }
+
+    /** Removes index entries whose abort batches are below {@code offset}, up to which compaction has purged. */
+    public void purgeAborts(long offset) {
+        long endOffset = abortedIndex.removePagesBelow(offset);
+        if (endOffset > purgeOffset) {
+            CodeProbes.recordHit("storage.aborts_purged");
+            purgeOffset = endOffset;
+        }
     }
 
     /** Keeps open transactions, and the aborted ones whose abort batch is at or above {@code startOffset}. */
@@ -179,7 +202,7 @@ public final class TransactionTable implements TransactionHistory {
         }
         TransactionImage image = new TransactionImage(
                 controlEndOffset,
-                isComplete,
+                purgeOffset,
                 List.copyOf(committedProducers.values()),
                 abortedIndex.listPages(),
                 nowMs);
@@ -201,7 +224,7 @@ public final class TransactionTable implements TransactionHistory {
     /** Adds the next piece of an image. After a {@link io.runflat.common.MalformedDataException}, discard the table. */
     void addImage(TransactionImage image) {
         controlEndOffset = Math.max(controlEndOffset, image.controlEndOffset);
-        isComplete = image.isComplete;
+        purgeOffset = image.purgeOffset;
         for (TransactionalProducer producer : image.producers) {
             checkFormat(
                     producers.put(producer.producerId(), producer) == null
@@ -232,13 +255,20 @@ public final class TransactionTable implements TransactionHistory {
                 ? withTransaction(producer, producerId, producer.controlEpoch(), NO_OFFSET)
                 : producer);
         controlEndOffset = Math.min(controlEndOffset, offset);
+        purgeOffset = Math.min(purgeOffset, offset);
         for (AbortedTransaction aborted : abortedIndex.removeEntriesFrom(offset)) {
-            long producerId = aborted.producerId();
-            if (aborted.firstOffset() < offset
-                    && unstableTransactions.putIfAbsent(aborted.firstOffset(), producerId) == null) {
-                // The epoch is unknown. The lowest one can fence nothing, and the next batch replaces it.
-                producers.put(producerId, withTransaction(null, producerId, (short) 0, aborted.firstOffset()));
+            if (aborted.firstOffset() < offset) {
+                reopenTransaction(new OpenTransaction(aborted.producerId(), aborted.firstOffset()));
             }
+        }
+    }
+
+    /** The producer epoch is unknown. The lowest one fences no producer, and the next batch replaces it. */
+    private void reopenTransaction(OpenTransaction transaction) {
+        long producerId = transaction.producerId();
+        if (!producers.containsKey(producerId)
+                && unstableTransactions.putIfAbsent(transaction.firstOffset(), producerId) == null) {
+            producers.put(producerId, withTransaction(null, producerId, (short) 0, transaction.firstOffset()));
         }
     }
 

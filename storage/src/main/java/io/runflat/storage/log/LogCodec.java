@@ -11,9 +11,12 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
 import io.runflat.storage.LostRange;
+import io.runflat.storage.OpenTransaction;
 import io.runflat.storage.RemoteHead;
 import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.history.ProducerTable;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The stored form of a {@link LogState}: its checkpoint image, and the fields of its WAL entries. */
 public final class LogCodec {
@@ -134,6 +137,21 @@ public final class LogCodec {
         return Unpooled.buffer(Integer.BYTES + Long.BYTES)
                 .writeInt(position.epoch())
                 .writeLong(position.offset());
+    }
+
+    static ByteBuf encodeTruncation(LogPosition position, List<OpenTransaction> reopened) {
+        ByteBuf output = encodePosition(position);
+        reopened.forEach(
+                transaction -> output.writeLong(transaction.producerId()).writeLong(transaction.firstOffset()));
+        return output;
+    }
+
+    static List<OpenTransaction> decodeReopenedTransactions(ByteBuf input) {
+        List<OpenTransaction> reopened = new ArrayList<>();
+        while (input.isReadable()) {
+            reopened.add(new OpenTransaction(input.readLong(), input.readLong()));
+        }
+        return reopened;
     }
 
     static LogPosition decodePosition(ByteBuf input) {

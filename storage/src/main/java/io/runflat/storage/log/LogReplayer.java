@@ -112,7 +112,8 @@ public final class LogReplayer {
             case EPOCH_MARKER ->
                 log.appendEpochMarker(
                         payload.readInt(), payload.isReadable() ? payload.readLong() : EpochMarker.UNKNOWN_ID);
-            case TRUNCATE -> log.rollBackTo(LogCodec.decodePosition(payload));
+            case TRUNCATE ->
+                log.rollBackTo(LogCodec.decodePosition(payload), LogCodec.decodeReopenedTransactions(payload));
             case START_OFFSET -> {
                 log.advanceStartOffset(payload.readLong(), payload.readLong());
                 log.removeSegmentsBelowStart();

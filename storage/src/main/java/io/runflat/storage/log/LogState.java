@@ -13,7 +13,9 @@ import io.runflat.storage.LogOutline;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.OffsetRange;
+import io.runflat.storage.OpenTransaction;
 import io.runflat.storage.RemoteHead;
+import io.runflat.storage.TransactionHistory;
 import io.runflat.storage.history.BatchSequence;
 import io.runflat.storage.history.EpochTable;
 import io.runflat.storage.history.HistoryBuilder;
@@ -80,6 +82,10 @@ public final class LogState {
 
     public List<Segment> getSegments() {
         return extents.listSegments();
+    }
+
+    TransactionHistory getTransactionHistory() {
+        return transactions == null ? TransactionTable.EMPTY : transactions;
     }
 
     int getGeneration() {
@@ -232,6 +238,9 @@ public final class LogState {
         removalCount++;
         List<Segment> unused = new ArrayList<>(extents.replaceRange(replacement));
         integrity.removeDamage(segment.baseOffset(), segment.endOffset());
+        if (transactions != null) {
+            transactions.purgeAborts(segment.compaction().getPurgeOffset(segment.baseOffset(), segment.endOffset()));
+        }
         unused.addAll(removeSegmentsBelowStart());
         if (segment.baseOffset() <= startOffset) {
             advanceStartOffset(startOffset, segment.baseOffset());
@@ -279,7 +288,7 @@ public final class LogState {
     }
 
     /** Truncates also below the committed offset. Returns the unused segments. */
-    List<Segment> rollBackTo(LogPosition position) {
+    List<Segment> rollBackTo(LogPosition position, List<OpenTransaction> reopened) {
         long offset = position.offset();
         if (offset >= tail.getCommittedOffset()) {
             truncateTo(position);
@@ -293,7 +302,7 @@ public final class LogState {
         generation++;
         producers.removeBatchesFrom(offset, 0);
         if (transactions != null) {
-            transactions.rollBackTo(offset);
+            transactions.rollBackTo(offset, reopened);
         }
         tail.rollBackTo(offset);
         if (remoteHead != null && remoteHead.getEndOffset() > offset) {

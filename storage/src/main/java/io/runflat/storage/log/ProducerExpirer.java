@@ -49,9 +49,11 @@ final class ProducerExpirer {
             }
             if (quota.isNearLimit(log.partitionId.topicId())) {
                 CodeProbes.recordHit("storage.early_producer_expiration");
-                log.producers.expireProducers(nowMs - earlyTimeoutMs, log.tail.getCommittedOffset());
+                log.producers.expireProducers(
+                        nowMs - earlyTimeoutMs, log.tail.getCommittedOffset(), log.getTransactionHistory());
             } else if (isDue) {
-                log.producers.expireProducers(nowMs - timeoutMs, log.tail.getCommittedOffset());
+                log.producers.expireProducers(
+                        nowMs - timeoutMs, log.tail.getCommittedOffset(), log.getTransactionHistory());
             }
         }
     }

@@ -9,15 +9,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the invariant of {@link CompactionState}, and finds the <i>stale</i> ranges: those that are not clean up to a
- * peer's purge offset. Owned by the shard's event loop.
+ * peer's purge offset, or to that of the log's aborted transactions. Owned by the shard's event loop.
  */
 final class PurgeGuard {
     private final JournaledLog log;
     private final LogState state;
     private long peerPurgeOffset;
 
-    /** False once the log has reached {@link #peerPurgeOffset} without a stale range. It admits none afterwards. */
-    private boolean mayBeStale;
+    /** The required clean offset that the log has reached without a stale range. It admits none afterwards. */
+    private long verifiedOffset;
 
     PurgeGuard(JournaledLog log) {
         this.log = log;
@@ -25,12 +25,12 @@ final class PurgeGuard {
     }
 
     long getPurgeOffset() {
-        return Math.max(peerPurgeOffset, findPurgeOffset(0));
+        return Math.max(getRequiredCleanOffset(), findPurgeOffset(0));
     }
 
     void setPeerPurgeOffset(long offset) {
         peerPurgeOffset = offset;
-        mayBeStale = offset > 0;
+        verifiedOffset = 0;
         if (findStaleRange(0) != null) {
             CodeProbes.recordHit("storage.stale_range_found");
             log.notifyListener(PartitionLog.Listener::onStaleRangeFound);
@@ -39,7 +39,7 @@ final class PurgeGuard {
 
     boolean admitRange(OffsetRange range, CompactionState compaction) {
         long cleanOffset = compaction.getCleanOffset(Math.max(range.startOffset(), state.getStartOffset()));
-        if (cleanOffset < Math.max(peerPurgeOffset, findPurgeOffset(range.endOffset()))) {
+        if (cleanOffset < Math.max(getRequiredCleanOffset(), findPurgeOffset(range.endOffset()))) {
             CodeProbes.recordHit("storage.stale_copy_refused");
             return false;
         }
@@ -55,11 +55,19 @@ final class PurgeGuard {
 
     @Nullable
     OffsetRange findStaleRange(long offset) {
-        if (!mayBeStale) {
+        long requiredOffset = getRequiredCleanOffset();
+        if (requiredOffset == verifiedOffset) {
             return null;
         }
-        mayBeStale = state.tail.getCommittedOffset() < peerPurgeOffset || findStaleRange(0, peerPurgeOffset) != null;
-        return findStaleRange(offset, peerPurgeOffset);
+        boolean isVerified =
+                state.tail.getCommittedOffset() >= requiredOffset && findStaleRange(0, requiredOffset) == null;
+        verifiedOffset = isVerified ? requiredOffset : 0;
+        return findStaleRange(offset, requiredOffset);
+    }
+
+    /** A snapshot may have replaced the transaction history with one that lacks the aborts of this log's batches. */
+    private long getRequiredCleanOffset() {
+        return Math.max(peerPurgeOffset, state.getTransactionHistory().getPurgeOffset());
     }
 
     private long findPurgeOffset(long startOffset) {

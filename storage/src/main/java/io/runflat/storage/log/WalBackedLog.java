@@ -19,6 +19,7 @@ import io.runflat.storage.LogRanges;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.OffsetRange;
+import io.runflat.storage.OpenTransaction;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.ReadStatus;
@@ -28,7 +29,6 @@ import io.runflat.storage.TransactionHistory;
 import io.runflat.storage.WalBypass;
 import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.history.HistoryBuilder;
-import io.runflat.storage.history.TransactionTable;
 import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.memory.TailChunk;
 import io.runflat.storage.segment.Segment;
@@ -153,7 +153,7 @@ final class WalBackedLog implements PartitionLog {
 
     @Override
     public TransactionHistory getTransactionHistory() {
-        return state.transactions == null ? TransactionTable.EMPTY : state.transactions;
+        return state.getTransactionHistory();
     }
 
     @Override
@@ -213,7 +213,7 @@ final class WalBackedLog implements PartitionLog {
             bypass.endBypass();
             core.recordRemovalOfDamage();
             state.truncateTo(position);
-            logTruncation(position);
+            logTruncation(position, List.of());
         }
     }
 
@@ -223,13 +223,13 @@ final class WalBackedLog implements PartitionLog {
     }
 
     @Override
-    public void rollBackTo(LogPosition position) {
+    public void rollBackTo(LogPosition position, List<OpenTransaction> reopened) {
         if (!core.isClosed()) {
             bypass.endBypass();
             core.recordRemovalOfDamage();
-            List<Segment> removed = state.rollBackTo(position);
+            List<Segment> removed = state.rollBackTo(position, reopened);
             coldReader.removeWindows(position.offset(), Long.MAX_VALUE);
-            logTruncation(position);
+            logTruncation(position, reopened);
             core.deleteSegmentsWhenDurable(removed);
         }
     }
@@ -424,9 +424,9 @@ final class WalBackedLog implements PartitionLog {
         return LogCodec.createImage(state, shard.getTickTimeMs());
     }
 
-    private void logTruncation(LogPosition position) {
+    private void logTruncation(LogPosition position, List<OpenTransaction> reopened) {
         journal.limitDurablePosition(position);
-        journal.logMutation(EntryHeader.Type.TRUNCATE, LogCodec.encodePosition(position));
+        journal.logMutation(EntryHeader.Type.TRUNCATE, LogCodec.encodeTruncation(position, reopened));
     }
 
     /** Makes {@code snapshot} the received history of the state, which the caller then installs. */

@@ -1,0 +1,240 @@
+package io.runflat.replication;
+
+import static io.runflat.replication.TestRecordFilter.encodeRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.ControlBatches;
+import io.runflat.common.RecordBatches;
+import io.runflat.common.TransactionalProducerIds;
+import io.runflat.metadata.TopicConfig;
+import io.runflat.storage.OffsetRange;
+import io.runflat.storage.PartitionLog;
+import io.runflat.storage.TransactionalProducer;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Compaction, lost ranges and forced elections in logs with transactions, whose batches bypass the admission. */
+class TransactionLogTest {
+    private static final long PRODUCER_ID = TransactionalProducerIds.createId(0, 1);
+    private static final long OLD_VALUE = encodeRecord(100, 1);
+    private static final long NEW_VALUE = encodeRecord(100, 2);
+    private static final long FILLER = encodeRecord(0, 0);
+
+    /** What {@link #readBatches} returns for control batches. */
+    private static final long COMMIT = -1;
+
+    private static final long ABORT = -2;
+
+    private final TestCluster cluster = new TestCluster();
+    private final TestBroker first = cluster.getBroker(1);
+    private final TestBroker second = cluster.getBroker(2);
+    private final TestBroker third = cluster.getBroker(3);
+    private final List<TestBroker> replicas = List.of(first, second, third);
+
+    @Test
+    void committedRecordSupersedesOnlyAfterItsCommitBatch() {
+        enableCompaction(2_000);
+        cluster.commitValues(OLD_VALUE);
+        appendRecord(NEW_VALUE);
+        cluster.scheduler.runForMs(10_000);
+        replicas.forEach(broker -> assertThat(readBatches(broker)).contains(OLD_VALUE, NEW_VALUE));
+
+        endTransaction(true);
+        cluster.scheduler.runForMs(10_000);
+        replicas.forEach(broker -> assertThat(readBatches(broker)).containsExactly(NEW_VALUE, FILLER));
+    }
+
+    @Test
+    void abortedRecordSupersedesNothingAndItsAbortExpiresLikeATombstone() {
+        enableCompaction(20_000);
+        cluster.commitValues(OLD_VALUE);
+        long offset = appendRecord(NEW_VALUE);
+        cluster.scheduler.runForMs(5_000);
+        endTransaction(false);
+        cluster.scheduler.runForMs(15_000);
+        for (TestBroker broker : replicas) {
+            assertThat(readBatches(broker)).containsExactly(OLD_VALUE, ABORT, FILLER);
+            assertThat(isAborted(broker, offset)).isTrue();
+        }
+
+        cluster.scheduler.runForMs(45_000);
+        for (TestBroker broker : replicas) {
+            assertThat(readBatches(broker)).containsExactly(OLD_VALUE, FILLER);
+            assertThat(isAborted(broker, offset)).isFalse();
+        }
+    }
+
+    @Test
+    void commitBatchStaysAtTheLogEnd() {
+        enableCompaction(2_000);
+        appendRecord(NEW_VALUE);
+        appendToLog(createControlBatch(true));
+        cluster.repeatElection(1);
+        cluster.scheduler.runForMs(10_000);
+
+        assertThat(first.getLog().getRanges().getCleanOffset())
+                .isEqualTo(first.getLog().getEndOffset());
+        assertThat(readBatches(first)).containsExactly(NEW_VALUE, FILLER, COMMIT);
+    }
+
+    @Test
+    void abortStaysWhileAReplicaIsDown() {
+        long offset = abortWithoutThird();
+
+        assertThat(readBatches(first)).containsExactly(OLD_VALUE, ABORT, FILLER);
+        assertThat(isAborted(first, offset)).isTrue();
+    }
+
+    /** The skip gives it an index without the abort, and no peer can supply a clean copy for a while. */
+    @Test
+    void replicaThatMissedThePurgeNeitherServesNorCompactsItsAbortedRecord() {
+        abortWithoutThird();
+        cluster.replicas = List.of(1, 2);
+        cluster.publishImage(1, 2);
+        cluster.scheduler.runForMs(40_000);
+        assertThat(readBatches(first)).containsExactly(OLD_VALUE, FILLER);
+
+        cluster.replicas = List.of(1, 2, 3);
+        cluster.isolate(3);
+        third.start();
+        cluster.publishImage();
+        third.getLog().skipTo(first.getLog().createCommittedSnapshot(), 1, 0);
+        cluster.scheduler.runForMs(20_000);
+        assertThat(third.getLog().getRanges().findStaleRange(0)).isNotNull();
+        assertThat(third.getLog().getRanges().getCleanOffset()).isZero();
+
+        cluster.network.unblockAllLinks();
+        cluster.publishImage();
+        cluster.waitForCatchUp(3);
+        assertThat(readBatches(third)).containsExactly(OLD_VALUE, FILLER);
+    }
+
+    @Test
+    void followerLearnsOfAnAbortInALostRange() throws IOException {
+        long offset = appendRecord(NEW_VALUE);
+        cluster.waitForCatchUp(3);
+        third.crash();
+        cluster.commitIsr(1, 2);
+        long controlOffset = endTransaction(false);
+        commitFillers(1_500);
+        second.crash();
+        RepairTest.corruptSegment(first, 100);
+        cluster.waitUntil(() -> first.getLog().getDamage().findCorruptRange(0) != null);
+        OffsetRange corrupt = first.getLog().getDamage().findCorruptRange(0);
+        assertThat(corrupt.containsOffset(controlOffset)).isTrue();
+        assertThat(first.getLog().getDamage().markLost(corrupt)).isTrue();
+
+        third.start();
+        cluster.publishImage(1, 3);
+        cluster.waitUntil(() -> third.getLog() != null
+                && third.getLog().getEndOffset() == first.getLog().getEndOffset());
+
+        assertThat(third.getLog().getTransactionHistory().listOpenTransactions())
+                .isEmpty();
+        assertThat(isAborted(third, offset)).isTrue();
+    }
+
+    @Test
+    void forcedElectionReopensATransactionWhoseCommitItDiscards() {
+        long offset = appendRecord(NEW_VALUE);
+        cluster.waitForCatchUp(3);
+        third.crash();
+        cluster.commitIsr(1, 2);
+        endTransaction(true);
+        cluster.commitValues(FILLER);
+        assertThat(second.getLog().getTransactionHistory().getLastStableOffset(Long.MAX_VALUE))
+                .isEqualTo(Long.MAX_VALUE);
+
+        first.crash();
+        third.start();
+        cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
+        cluster.electLeader(3, List.of(3));
+        cluster.waitUntil(() -> second.getLog().getEndEpoch() == cluster.leaderEpoch);
+
+        assertThat(second.getLog().getTransactionHistory().listOpenTransactions())
+                .extracting(TransactionalProducer::firstOffset)
+                .containsExactly(offset);
+    }
+
+    /** Returns the offset of the aborted record, which only the third broker still has. */
+    private long abortWithoutThird() {
+        enableCompaction(2_000);
+        cluster.commitValues(OLD_VALUE);
+        long offset = appendRecord(NEW_VALUE);
+        commitFillers(30);
+        cluster.scheduler.runForMs(10_000);
+        third.crash();
+        cluster.commitIsr(1, 2);
+        endTransaction(false);
+        cluster.scheduler.runForMs(30_000);
+        return offset;
+    }
+
+    private void enableCompaction(long deleteRetentionMs) {
+        replicas.forEach(broker -> broker.renewsLease = true);
+        cluster.topicConfig = TopicConfig.create(
+                Map.of(
+                        "cleanup.policy", "compact",
+                        "segment.bytes", "4096",
+                        "segment.ms", "500",
+                        "min.cleanable.dirty.ratio", "0",
+                        "delete.retention.ms", Long.toString(deleteRetentionMs)),
+                Map.of());
+        cluster.publishImage();
+    }
+
+    private void commitFillers(int count) {
+        for (int index = 0; index < count; index++) {
+            cluster.commitValues(FILLER);
+        }
+    }
+
+    /** A filler follows, whose append makes the leader replicate both. Returns the record's offset. */
+    private long appendRecord(long value) {
+        cluster.waitUntil(() -> first.getPartition().isEpochMarkerCommitted());
+        ByteBuf batch = first.createBatch(value, PRODUCER_ID, 0, 0);
+        RecordBatches.setAttributesAndMaxTimestamp(batch, 0, RecordBatches.TRANSACTIONAL_FLAG, 0);
+        long offset = appendToLog(batch);
+        commitFillers(1);
+        return offset;
+    }
+
+    /** Returns the offset of the control batch. */
+    private long endTransaction(boolean isCommit) {
+        long offset = appendToLog(createControlBatch(isCommit));
+        commitFillers(1);
+        return offset;
+    }
+
+    private ByteBuf createControlBatch(boolean isCommit) {
+        long firstOffset =
+                first.getLog().getTransactionHistory().findProducer(PRODUCER_ID).firstOffset();
+        return ControlBatches.writeBatch(Unpooled.buffer(), PRODUCER_ID, (short) 0, isCommit, 1, firstOffset, 0);
+    }
+
+    private long appendToLog(ByteBuf batch) {
+        PartitionLog log = first.getLog();
+        long offset = log.getEndOffset();
+        RecordBatches.setPosition(batch, 0, log.getEndEpoch(), offset);
+        log.appendBatch(batch, 0, batch.readableBytes());
+        return offset;
+    }
+
+    private static boolean isAborted(TestBroker broker, long offset) {
+        return broker.getLog().getTransactionHistory().isAborted(PRODUCER_ID, offset);
+    }
+
+    /** Returns the value of each stored batch, {@link #COMMIT} or {@link #ABORT}. */
+    private List<Long> readBatches(TestBroker broker) {
+        return broker.readRecords((source, index) -> {
+            if (RecordBatches.isControl(source, index)) {
+                return ControlBatches.isCommit(source, index) ? COMMIT : ABORT;
+            }
+            return source.getLong(index + RecordBatches.HEADER_SIZE);
+        });
+    }
+}
