@@ -22,6 +22,10 @@
       <artifactId>runflat-testkit</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.runflat</groupId>
+      <artifactId>runflat-workload</artifactId>
+    </dependency>
+    <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
     </dependency>

@@ -22,7 +22,7 @@ public enum ViolationKind {
     REORDERED_RECORD,
     /** An acknowledged record is no longer in the log. */
     LOST_RECORD,
-    /** An unacknowledged record that a reader saw is no longer in the log. */
+    /** An unacknowledged record that a reader saw is no longer in the log, or another reader was not given it. */
     VANISHED_RECORD,
     /** A record of a deleted topic was read from a later topic of the same name. */
     DELETED_RECORD,
@@ -30,6 +30,14 @@ public enum ViolationKind {
     LOST_COMMIT,
     /** A group's offset is above everything that the group read. */
     INVENTED_COMMIT,
+    /** A {@code read_committed} reader saw an effect of a transaction that was aborted or still open. */
+    UNCOMMITTED_READ,
+    /** Some records or offsets of a transaction are visible, and others are not. */
+    PARTIAL_TRANSACTION,
+    /** A transaction committed although a successor of its producer was initialized before it asked to. */
+    FENCED_COMMIT,
+    /** A leader's last stable offset is below an earlier one. */
+    STABLE_OFFSET_REGRESSION,
     /** A send failed with an error that clients do not retry. */
     NON_RETRIABLE_ERROR,
     /** After all faults had ended, writes, reads or commits made no progress. */
