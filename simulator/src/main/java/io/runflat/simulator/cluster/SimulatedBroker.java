@@ -1,5 +1,6 @@
 package io.runflat.simulator.cluster;
 
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
@@ -20,6 +21,8 @@ import io.runflat.server.node.BrokerNodeConfig;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.IoLoops;
 import io.runflat.storage.PartitionLog;
+import io.runflat.storage.remote.RemoteConfig;
+import io.runflat.storage.remote.RemoteStorage;
 import io.runflat.testkit.SimulatedCrashError;
 import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.SimulatedProcess.Termination;
@@ -265,7 +268,7 @@ public final class SimulatedBroker extends SimulatedMachine {
                 new CompactionWorker(createLoop("compaction"), new BatchFilter(), KEY_MAP_BYTES, getNodeId()),
                 createLoop("group-assignor"),
                 disks.stream().map(disk -> attachDisk(process, disk)).toList(),
-                /* remoteStorage= */ null,
+                createRemoteStorage(process),
                 transport,
                 scheduler.createRandom(),
                 process.getAllocator(),
@@ -282,6 +285,20 @@ public final class SimulatedBroker extends SimulatedMachine {
             checkDirectoriesOpened(opened, scheduler.getNowMs() - startMs);
             registerNode(opened, transport);
         });
+    }
+
+    /** Its buffers are not the process's, because a request may outlive the shutdown. */
+    private @Nullable RemoteStorage createRemoteStorage(SimulatedProcess process) {
+        SimulatedTier tier = cluster.findTier();
+        return tier == null
+                ? null
+                : new RemoteStorage(
+                        tier.getStore().createClient(process),
+                        RemoteConfig.SMALL,
+                        createLoop("remote"),
+                        new UnpooledByteBufAllocator(/* preferDirect= */ false, /* disableLeakDetector= */ true),
+                        process,
+                        scheduler.createRandom());
     }
 
     /** A broker also continues without a directory whose recovery has a bug, which replication would then hide. */

@@ -82,6 +82,9 @@ final class TimestampSearch {
         Consumer<BatchLookup> retryingCallback = result -> {
             if (result instanceof BatchLookup.NotFound && state.getRemovalCount() != removalCount) {
                 findBatchWithMaxTimestamp(startOffset);
+            } else if (result instanceof BatchLookup.NotFound && state.findRemoteRange(startOffset) != null) {
+                // The tail still has the evicted batches, and their hole's maximum is that of an earlier one.
+                callback.accept(new BatchLookup.Failed());
             } else {
                 callback.accept(result);
             }
