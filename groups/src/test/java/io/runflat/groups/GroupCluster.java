@@ -276,14 +276,19 @@ public final class GroupCluster {
 
     /** All commits come from one connection that stays open. */
     RequestOrigin createOrigin() {
-        return createRequestOrigin(log.getInfo().leader());
+        return createOrigin(1);
+    }
+
+    /** A request of a connection that the current coordinator accepts now. */
+    RequestOrigin createOrigin(long connectionId) {
+        return createRequestOrigin(log.getInfo().leader(), connectionId);
     }
 
     /** Each broker's monotonic clock has its own origin. */
-    private RequestOrigin createRequestOrigin(int brokerId) {
+    private RequestOrigin createRequestOrigin(int brokerId, long connectionId) {
         long nowNanos = processes.get(brokerId).getMonotonicNanos();
         return new RequestOrigin(
-                nowNanos, ArrivalInterval.createExact(nowNanos), 0, nowNanos, 1, () -> true, () -> true);
+                nowNanos, ArrivalInterval.createExact(nowNanos), 0, nowNanos, connectionId, () -> true, () -> true);
     }
 
     /** Commits as a client that is not a member. */
@@ -323,8 +328,8 @@ public final class GroupCluster {
 
     /** Lists on a new connection. */
     GroupListing listGroups(int brokerId) {
-        ListingRequest request =
-                new ListingRequest(ListingRequest.Scope.LED_PARTITIONS, new Object(), 0, createRequestOrigin(brokerId));
+        ListingRequest request = new ListingRequest(
+                ListingRequest.Scope.LED_PARTITIONS, new Object(), 0, createRequestOrigin(brokerId, 1));
         return runCall(callback -> getBroker(brokerId).listGroups(request, callback));
     }
 
