@@ -16,8 +16,14 @@ Found on real processes, with one stalled disk and no other fault.
 | Change the start in memory, and update the journal after a WAL barrier | Chosen. A stalled WAL receives nothing, and a slow one has one update per log in flight |
 
 Segment deletions, durability callbacks and the integrity entry wait for that update. The start's entry precedes the bypassed batches, because replication infers from a
-durable batch that each earlier log start is durable. That order needs all committed batches to be dropped, so a bypass without drops still journals each start at once.
+durable batch that each earlier log start is durable.
 Each log start still keeps its callbacks on the heap until the stall ends.
+
+A bypass without drops, before the controller has recorded it, first journaled each start at once. That passed all
+earlier batches to the stalled WAL, so they stayed pinned even after drops were allowed. It now defers its starts too.
+A start cannot precede the batches that it deletes, so the update logs each one at the offset where the log ended then,
+and splits a chunk's entry there. Ending the chunk at each start would be simpler, but wastes the reserve.
+`BypassWithoutDropsTest` covers it.
 
 ## Writable chunks
 

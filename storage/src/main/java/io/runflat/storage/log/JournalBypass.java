@@ -6,11 +6,14 @@ import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.WalBypass;
 import io.runflat.storage.io.DirectoryIoStatus;
+import io.runflat.storage.log.LogJournal.DeferredStart;
 import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.memory.LogTail;
 import io.runflat.storage.memory.MemoryBudget;
 import io.runflat.storage.segment.Extent;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -37,6 +40,9 @@ final class JournalBypass implements WalBypass {
 
     /** The actions that must follow the entries of the deferred update, in order. */
     private final List<Runnable> deferredActions = new ArrayList<>(0);
+
+    /** The start offsets of the deferred update, until drops are allowed and its skip precedes them all. */
+    private final Deque<DeferredStart> deferredStarts = new ArrayDeque<>(0);
 
     private Consumer<Chunk> dropListener = Chunk::releaseBuffer;
     private long startOffset = INACTIVE;
@@ -89,6 +95,7 @@ final class JournalBypass implements WalBypass {
     @Override
     public void allowDrops() {
         dropsAllowed = isActive();
+        deferredStarts.clear();
         dropCommittedChunks();
     }
 
@@ -111,16 +118,16 @@ final class JournalBypass implements WalBypass {
     }
 
     /**
-     * Like {@link #updateJournal}, but a bypass that drops batches defers the update until the WAL's earlier entries
-     * are durable. Each update queues a producer snapshot and pins the uncommitted batches, so a stalled WAL must not
-     * accumulate them. A deferred update includes the latest start offset.
+     * Like {@link #updateJournal}, but defers the update until the WAL's earlier entries are durable. Each update pins
+     * the batches that are not dropped and may queue a producer snapshot, so a stalled WAL must not accumulate them.
      */
     void requestJournalUpdate() {
-        if (!dropsAllowed || log.isClosed()) {
-            updateJournal();
+        if (!isActive() || log.isClosed()) {
             return;
         }
-        dropAllCommittedBatches();
+        if (dropsAllowed) {
+            dropAllCommittedBatches();
+        }
         updateDeferred = true;
         if (!barrierPending) {
             barrierPending = true;
@@ -133,8 +140,14 @@ final class JournalBypass implements WalBypass {
         }
     }
 
-    boolean isUpdateDeferred() {
-        return updateDeferred;
+    /** Logs the new start offset, at once or with the deferred update. */
+    void logStartOffset() {
+        if (!updateDeferred) {
+            journal.logStartOffset();
+        } else if (!dropsAllowed) {
+            deferredStarts.add(
+                    new DeferredStart(state.getStartOffset(), state.getFirstBatchOffset(), tail.getEndOffset()));
+        }
     }
 
     /** Runs {@code action} after the entries of the deferred update are submitted, or at once if there is none. */
@@ -206,12 +219,12 @@ final class JournalBypass implements WalBypass {
                     state.createSnapshot(tail.getCommittedOffset(), shard.getTickTimeMs()), droppedBytes);
             droppedBytes = 0;
         }
-        if (updateDeferred) {
-            // Replication infers from a durable batch that each earlier start offset is durable.
+        // Replication infers from a durable batch that each earlier start offset is durable.
+        if (updateDeferred && dropsAllowed) {
             journal.logStartOffset();
-            updateDeferred = false;
         }
-        journal.resumeEntries(tail.endUnjournaledChunks());
+        updateDeferred = false;
+        journal.resumeEntries(tail.endUnjournaledChunks(), deferredStarts);
         deferredActions.forEach(Runnable::run);
         deferredActions.clear();
     }

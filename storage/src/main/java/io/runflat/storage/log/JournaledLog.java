@@ -148,8 +148,6 @@ final class JournaledLog implements JournalBypass.Owner {
         bypass.requestJournalUpdate();
         recordRemovalOfDamage();
         state.advanceStartOffset(startOffset, knownBoundary);
-        if (!bypass.isUpdateDeferred()) {
-            journal.logStartOffset();
-        }
+        bypass.logStartOffset();
     }
 }

@@ -8,6 +8,7 @@ import io.runflat.common.LogPosition;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.SnapshotPiece;
 import io.runflat.storage.file.FormatVersion;
+import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.memory.ShardMemory;
 import io.runflat.storage.memory.TailChunk;
 import io.runflat.storage.wal.BatchLocation;
@@ -34,6 +35,9 @@ final class LogJournal {
 
     /** No entry up to {@code version} may report a position above {@code position}. */
     private record DurableLimit(long version, LogPosition position) {}
+
+    /** A start offset that was set while the log ended at {@code endOffset}. */
+    record DeferredStart(long startOffset, long firstBatchOffset, long endOffset) {}
 
     private final LogState state;
     private final WalSubmitter submitter;
@@ -121,13 +125,16 @@ final class LogJournal {
 
     /** May precede bypassed batches, provided that the journal describes all offsets below the start offset. */
     void logStartOffset() {
-        long startOffset = state.getStartOffset();
+        logStartOffset(state.getStartOffset(), state.getFirstBatchOffset());
+    }
+
+    private void logStartOffset(long startOffset, long firstBatchOffset) {
         checkState(
                 startOffset <= journaledOffset,
                 "Start offset is above the journaled batches: startOffset=%s, journaledOffset=%s",
                 startOffset,
                 journaledOffset);
-        submitMutation(EntryHeader.Type.START_OFFSET, Unpooled.copyLong(startOffset, state.getFirstBatchOffset()));
+        submitMutation(EntryHeader.Type.START_OFFSET, Unpooled.copyLong(startOffset, firstBatchOffset));
     }
 
     /** The caller logs no batch until {@link #resumeEntries}. */
@@ -144,12 +151,32 @@ final class LogJournal {
         logSkip(snapshot.start(), sizeBytes, state.getStartOffset());
     }
 
-    /** Logs {@code chunks}, which have all batches that are neither logged nor dropped. */
-    void resumeEntries(List<TailChunk> chunks) {
-        for (TailChunk chunk : chunks) {
-            submitBatches(chunk, chunk.getChunk().getSizeBytes(), null);
+    /**
+     * Logs {@code chunks}, which have all batches that are neither logged nor dropped. Each of {@code starts} is
+     * removed and logged between the same batches as it would have been without the suspension.
+     */
+    void resumeEntries(List<TailChunk> chunks, Deque<DeferredStart> starts) {
+        logDueStarts(starts);
+        for (TailChunk owner : chunks) {
+            Chunk chunk = owner.getChunk();
+            int index = 0;
+            while (index < chunk.getSizeBytes()) {
+                boolean isSplit = !starts.isEmpty() && starts.getFirst().endOffset() < chunk.getEndOffset();
+                long endOffset = isSplit ? starts.getFirst().endOffset() : chunk.getEndOffset();
+                int endIndex = isSplit ? chunk.findPosition(endOffset) : chunk.getSizeBytes();
+                submitRange(owner, index, endIndex - index, endOffset, null);
+                index = endIndex;
+                logDueStarts(starts);
+            }
         }
         journaledOffset = NOT_SUSPENDED;
+    }
+
+    private void logDueStarts(Deque<DeferredStart> starts) {
+        while (!starts.isEmpty() && starts.getFirst().endOffset() <= journaledOffset) {
+            DeferredStart start = starts.removeFirst();
+            logStartOffset(start.startOffset(), start.firstBatchOffset());
+        }
     }
 
     /** Later batches get a new entry and version, as they must after a checkpoint has captured the current one. */
@@ -176,10 +203,19 @@ final class LogJournal {
 
     /** Submits the last {@code length} bytes of {@code chunk}. */
     private void submitBatches(TailChunk chunk, int length, @Nullable BatchLocation location) {
+        submitRange(
+                chunk,
+                chunk.getChunk().getSizeBytes() - length,
+                length,
+                chunk.getChunk().getEndOffset(),
+                location);
+    }
+
+    /** Submits the batches of {@code chunk} from byte {@code index} to {@code endOffset}. */
+    private void submitRange(TailChunk chunk, int index, int length, long endOffset, @Nullable BatchLocation location) {
         memory.pinChunk(chunk);
-        int index = chunk.getChunk().getSizeBytes() - length;
         EntryHeader header = createHeader(EntryHeader.Type.BATCHES);
-        journaledOffset = Math.max(journaledOffset, chunk.getChunk().getEndOffset());
+        journaledOffset = Math.max(journaledOffset, endOffset);
         submitEntry(new PendingEntry(header, chunk.getChunk().getView(), index, length, chunk, location));
     }
 
