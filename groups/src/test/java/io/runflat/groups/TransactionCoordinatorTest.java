@@ -43,10 +43,12 @@ class TransactionCoordinatorTest {
         cluster.runForMs(10);
 
         int step = isV2 ? 1 : 0;
-        ApplyDecision commit = new ApplyDecision(producerId, (short) 0, (short) step, 1, true, 0);
+        ApplyDecision commit = new ApplyDecision(producerId, (short) 0, (short) step, 1, true, true, 0);
         assertThat(cluster.router.getDecisions(ORDERS_1)).containsExactly(commit);
         assertThat(cluster.router.getDecisions(ORDERS_0))
-                .containsExactly(commit, new ApplyDecision(producerId, (short) step, (short) (2 * step), 2, false, 0));
+                .containsExactly(
+                        commit,
+                        new ApplyDecision(producerId, (short) step, (short) (2 * step), 2, false, step == 1, 0));
         assertThat(producer.getState()).isEqualTo(TransactionState.COMPLETE_ABORT);
     }
 
@@ -206,7 +208,8 @@ class TransactionCoordinatorTest {
 
         assertThat(cluster.awaitResult(initialization).producer().epoch()).isEqualTo((short) 2);
         assertThat(cluster.router.getDecisions(ORDERS_0))
-                .containsExactly(new ApplyDecision(previous.epoch.producerId(), (short) 0, (short) 1, 1, false, 0));
+                .containsExactly(
+                        new ApplyDecision(previous.epoch.producerId(), (short) 0, (short) 1, 1, false, true, 0));
         assertThat(previous.endTransaction(false)).isEqualTo(CoordinatorError.PRODUCER_FENCED);
         assertThat(previous.initProducer()).isEqualTo(CoordinatorError.PRODUCER_FENCED);
     }

@@ -40,6 +40,7 @@ class ParticipantTest {
     private final TestBroker coordinator = cluster.getBroker(4);
     private final List<HeldRequest> heldRequests = new ArrayList<>();
     private TransactionalClient client = V2_CLIENT;
+    private boolean isFirstInEpoch = true;
 
     @BeforeEach
     void startCoordinator() {
@@ -271,6 +272,37 @@ class ParticipantTest {
         assertThat(getLeader().getLogEndOffset()).isEqualTo(1);
     }
 
+    /** The forced election may have discarded the abort of an earlier transaction in that epoch. */
+    @ParameterizedTest
+    @CsvSource({"true, true, false", "true, false, true", "false, false, false"})
+    void commitAfterAForcedElectionCoversOnlyAnEpochsFirstTransaction(
+            boolean isForced, boolean isFirst, boolean expectsAbort) {
+        client = V1_CLIENT;
+        openTransaction(0, 1);
+        cluster.forcedElectionEpoch = isForced ? 1 : -1;
+        electSuccessor();
+        isFirstInEpoch = isFirst;
+
+        assertThat(sendDecision(0, 0, 2, true)).hasValue(Status.APPLIED);
+
+        assertThat(isAborted(0)).isEqualTo(expectsAbort);
+    }
+
+    @Test
+    void batchDoesNotJoinATransactionFromBeforeAForcedElection() {
+        client = V1_CLIENT;
+        openTransaction(0, 1);
+        cluster.forcedElectionEpoch = 1;
+        electSuccessor();
+
+        AppendResult result = sendBatch(0, 1);
+        respond(REGISTRATION, Status.REGISTERED, 2);
+        respond(request -> request instanceof QueryTransaction query && query.abortsOngoing(), Status.PENDING, 0);
+        sendDecision(0, 1, 2, false);
+
+        assertThat(result.error).isEqualTo(PartitionError.INVALID_PRODUCER_EPOCH);
+    }
+
     @Test
     void registrationIsRepeatedAtOnceForANewCoordinator() {
         AppendResult result = sendBatch(0, 0);
@@ -352,7 +384,7 @@ class ParticipantTest {
     private AtomicReference<Status> sendDecision(int epoch, int resultEpoch, long number, boolean isCommit) {
         AtomicReference<Status> status = new AtomicReference<>();
         ApplyDecision decision =
-                new ApplyDecision(PRODUCER_ID, (short) epoch, (short) resultEpoch, number, isCommit, 0);
+                new ApplyDecision(PRODUCER_ID, (short) epoch, (short) resultEpoch, number, isCommit, isFirstInEpoch, 0);
         coordinator.execute(() -> coordinator
                 .getTransactionRouter()
                 .sendRequest(0, TestCluster.PARTITION_ID, decision, response -> status.set(response.status())));

@@ -186,8 +186,13 @@ public final class StoredProducer {
     void decideTransaction(Outcome outcome, @Nullable AllocatedId spareId, long timeMs) {
         short resultEpoch = (short) (spareId == null ? current.epoch() : current.epoch() + 1);
         if (isOngoing()) {
-            addDecision(
-                    new Decision(current, resultEpoch, number, outcome == Outcome.COMMIT, List.copyOf(participants)));
+            addDecision(new Decision(
+                    current,
+                    resultEpoch,
+                    number,
+                    outcome == Outcome.COMMIT,
+                    !hasEndedInEpoch(),
+                    List.copyOf(participants)));
             participants.clear();
         }
         lastDecision = new LastDecision(current, outcome);
@@ -220,6 +225,7 @@ public final class StoredProducer {
                         decision.resultEpoch(),
                         decision.number(),
                         decision.isCommit(),
+                        decision.isFirstInEpoch(),
                         remaining));
             }
         }

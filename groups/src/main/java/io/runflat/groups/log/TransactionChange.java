@@ -70,9 +70,17 @@ public sealed interface TransactionChange {
         FORCED_ABORT
     }
 
-    /** @param participants those that may not have committed the decision */
+    /**
+     * @param isFirstInEpoch whether no earlier transaction has the same producer epoch
+     * @param participants those that may not have committed the decision
+     */
     record Decision(
-            ProducerEpoch producer, short resultEpoch, long number, boolean isCommit, List<PartitionId> participants) {}
+            ProducerEpoch producer,
+            short resultEpoch,
+            long number,
+            boolean isCommit,
+            boolean isFirstInEpoch,
+            List<PartitionId> participants) {}
 
     /** What a repeated EndTxn is matched against. */
     record LastDecision(ProducerEpoch producer, Outcome outcome) {}

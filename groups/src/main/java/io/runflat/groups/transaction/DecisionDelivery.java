@@ -119,6 +119,7 @@ final class DecisionDelivery {
                         decision.resultEpoch(),
                         decision.number(),
                         decision.isCommit(),
+                        decision.isFirstInEpoch(),
                         context.partition().getInfo().leaderEpoch()),
                 response -> {
                     Checks.checkState(

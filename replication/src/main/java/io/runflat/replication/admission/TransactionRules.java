@@ -74,8 +74,14 @@ final class TransactionRules {
             return new Reject(registration.getError());
         }
         boolean followsOpenTransaction = producer != null && producer.isOpen() && producer.epoch() < epoch;
-        if (registration.isGranted() && !followsOpenTransaction) {
+        boolean mayJoinOtherTransaction =
+                !client.expectsRegistration() && getParticipant(leader).precedesForcedElection(producerId);
+        if (registration.isGranted() && !followsOpenTransaction && !mayJoinOtherTransaction) {
             return null;
+        }
+        if (registration.isGranted() && mayJoinOtherTransaction) {
+            CodeProbes.recordHit("replication.inherited_transaction_aborted");
+            getParticipant(leader).requestAbort(producerId);
         }
         // The older transaction's decision usually arrives within a round trip.
         if (followsOpenTransaction && !batch.canWait(2 * Ticker.INTERVAL_MS)) {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.ControlBatches;
+import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.ScheduledTask;
 import io.runflat.common.TransactionalProducerIds;
@@ -35,6 +36,8 @@ public final class Participant {
     private static final TransactionResponse APPLIED = new TransactionResponse(Status.APPLIED);
     private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
 
+    private record QueryKey(long firstOffset, boolean abortsOngoing) {}
+
     private final ReplicaState replica;
     private final ShardContext shard;
     private final Leader leader;
@@ -42,8 +45,8 @@ public final class Participant {
     private final Runnable resumeBatches;
     private final Registrations registrations;
 
-    /** The queries of the current interval, also the complete ones, by the transaction's first offset. */
-    private final Map<Long, ScheduledTask> queries = new LinkedHashMap<>();
+    /** The queries of the current interval, also the complete ones. */
+    private final Map<QueryKey, ScheduledTask> queries = new LinkedHashMap<>();
 
     private @Nullable ScheduledTask queryTimer;
 
@@ -82,16 +85,35 @@ public final class Participant {
             callback.accept(TransactionResponse.RETRY);
             return;
         } else {
-            appendControlBatch(decision.producerId(), decision.resultEpoch(), decision.isCommit(), decision.number());
+            boolean mayBeOtherTransaction = !decision.isFirstInEpoch() && precedesForcedElection(decision.producerId());
+            appendControlBatch(
+                    decision.producerId(),
+                    decision.resultEpoch(),
+                    decision.isCommit() && !mayBeOtherTransaction,
+                    decision.number());
         }
         // An election can remove the control batch of an earlier attempt too.
         awaitCommit(error -> callback.accept(error == PartitionError.NONE ? APPLIED : TransactionResponse.RETRY));
     }
 
-    /** Asks the coordinator about the producer's open transaction, at most once per interval. */
+    /**
+     * Returns whether the producer's open transaction began before a forced election. That may have discarded its
+     * control batch, so that a later transaction of the same epoch would adopt its batches.
+     */
+    public boolean precedesForcedElection(long producerId) {
+        int forcedEpoch = replica.getInfo().forcedElectionEpoch();
+        TransactionalProducer producer = forcedEpoch < 0 ? null : findProducer(producerId);
+        if (producer == null || !producer.isOpen()) {
+            return false;
+        }
+        int epoch = replica.getLog().getEpochHistory().findEpochOfOffset(producer.firstOffset());
+        return epoch != LogPosition.NO_EPOCH && epoch < forcedEpoch;
+    }
+
+    /** Asks the coordinator about the producer's open transaction. */
     public void queryTransaction(long producerId) {
         TransactionalProducer producer = findProducer(producerId);
-        if (producer != null && producer.isOpen() && !queries.containsKey(producer.firstOffset())) {
+        if (producer != null && producer.isOpen()) {
             sendQuery(producer, /* abortsOngoing= */ false);
         }
     }
@@ -124,10 +146,12 @@ public final class Participant {
                 && (info == null || decision.coordinatorEpoch() >= info.leaderEpoch());
     }
 
+    /** Sends each query at most once per interval. */
     private void sendQuery(TransactionalProducer open, boolean abortsOngoing) {
         scheduleQueries();
         PartitionId coordinator = channel.findCoordinator(open.producerId());
-        if (coordinator == null) {
+        QueryKey key = new QueryKey(open.firstOffset(), abortsOngoing);
+        if (coordinator == null || queries.containsKey(key)) {
             return;
         }
         QueryTransaction query = new QueryTransaction(
@@ -136,14 +160,11 @@ public final class Participant {
                 replica.getId(),
                 shard.getImage().version(),
                 abortsOngoing);
-        ScheduledTask previous = queries.put(open.firstOffset(), channel.repeatRequest(coordinator, query, response -> {
+        queries.put(key, channel.repeatRequest(coordinator, query, response -> {
             if (response.status() == Status.ORPHANED) {
                 abortOrphan(open);
             }
         }));
-        if (previous != null) {
-            previous.cancel();
-        }
     }
 
     /** The decision may have been delivered since the query, and the producer's next transaction may be open. */

@@ -53,6 +53,7 @@ public sealed interface TransactionRequest {
      *
      * @param resultEpoch the producer's epoch after the transaction
      * @param number positive, and higher for each later decision about {@code producerId}
+     * @param isFirstInEpoch whether no earlier transaction has {@code producerEpoch}
      * @param coordinatorEpoch the leader epoch of the sender's partition. A participant refuses an outdated one
      */
     @WireTag(2)
@@ -62,6 +63,7 @@ public sealed interface TransactionRequest {
             short resultEpoch,
             long number,
             boolean isCommit,
+            boolean isFirstInEpoch,
             int coordinatorEpoch)
             implements TransactionRequest {}
 }
