@@ -28,9 +28,14 @@ final class CommitTimeBound {
             timeMs = reading.toWriteTimeMs(pendingSinceMs);
         }
         if (pendingOffset == endOffset) {
-            pendingOffset = committedOffset;
-            pendingSinceMs = clock.getMonotonicMs();
+            awaitReading(committedOffset);
         }
+    }
+
+    /** The first reading from after this call extends the prefix to {@code committedOffset}. */
+    void awaitReading(long committedOffset) {
+        pendingOffset = committedOffset;
+        pendingSinceMs = clock.getMonotonicMs();
     }
 
     long getEndOffset() {

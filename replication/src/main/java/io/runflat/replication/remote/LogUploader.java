@@ -2,7 +2,6 @@ package io.runflat.replication.remote;
 
 import io.runflat.common.ClusterTime;
 import io.runflat.common.CodeProbes;
-import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.OffsetRange;
@@ -11,6 +10,7 @@ import io.runflat.storage.RemoteHead;
 import io.runflat.storage.RemoteLog;
 import io.runflat.storage.RemoteRanges;
 import io.runflat.storage.WorkClass;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a leader uploads its stable offsets, one object at a time. Owned by the shard's event loop. */
@@ -20,6 +20,7 @@ final class LogUploader {
     /** Bounds the burst of reads that the background budget does not limit. */
     private static final long MAX_CREDIT_BYTES = 256 << 20;
 
+    private static final long LEASE_TIMEOUT_MS = 1_000;
     private static final long NOT_WAITING = Long.MAX_VALUE;
 
     private final ReplicaState replica;
@@ -37,12 +38,12 @@ final class LogUploader {
     /** An incomplete ISR member has skipped no offset at or above this one. */
     private long requiredOffset;
 
-    private int requiredPartitionEpoch = -1;
     /** The growth of the log up to {@link #creditedOffset} that no upload has read yet. */
     private long creditBytes;
 
     private long creditedOffset;
     private long backlogBytes;
+    private boolean stopped;
 
     LogUploader(ReplicaState replica, RemoteLog remoteLog) {
         this.replica = replica;
@@ -68,15 +69,27 @@ final class LogUploader {
             creditBytes = Math.min(MAX_CREDIT_BYTES, creditBytes + estimateBytes(creditedOffset, committedOffset));
             creditedOffset = committedOffset;
         }
-        PartitionInfo info = replica.getInfo();
-        if (!info.incompleteReplicas().isEmpty() && info.partitionEpoch() != requiredPartitionEpoch) {
-            requiredPartitionEpoch = info.partitionEpoch();
-            requiredOffset = committedOffset;
-        }
         startUploadIfDue();
     }
 
+    /** An incomplete ISR member becomes complete with an upload of the offsets that it has skipped. */
+    void onPartitionEpochChanged() {
+        if (replica.getInfo().incompleteReplicas().isEmpty() || log.getCommittedOffset() <= requiredOffset) {
+            return;
+        }
+        requiredOffset = log.getCommittedOffset();
+        commitTime.awaitReading(requiredOffset);
+        // Readings have a resolution of 1 ms, and arrive with the leases.
+        long timeNanos = shard.getLoop().getClock().getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(1);
+        shard.getLeaseBarrier().addWaiter(timeNanos, LEASE_TIMEOUT_MS, _ -> {
+            if (!stopped) {
+                checkBacklog();
+            }
+        });
+    }
+
     void stop() {
+        stopped = true;
         setBacklogBytes(0);
         if (upload != null) {
             upload.abort();
@@ -102,25 +115,26 @@ final class LogUploader {
             return;
         }
         long sizeBytes = estimateBytes(baseOffset, endOffset);
-        if (isDue(baseOffset, sizeBytes)) {
+        boolean isDue = isDue(sizeBytes);
+        // The early uploads after a broker's failure come all at once, so they yield to live traffic.
+        if (isDue || baseOffset < requiredOffset) {
             upload = new RangeUpload(
                     replica,
                     new OffsetRange(baseOffset, endOffset),
                     hasTime ? commitTime.getTimeMs() : ClusterTime.UNKNOWN_MS,
-                    creditBytes > 0 ? WorkClass.NEEDED_UPLOAD : WorkClass.UPLOAD,
+                    isDue && creditBytes > 0 ? WorkClass.NEEDED_UPLOAD : WorkClass.UPLOAD,
                     head -> completeUpload(baseOffset, head));
             upload.start(remoteLog, sizeBytes);
         }
     }
 
     /** A segment can be evicted only once it is uploaded, so the limits of a segment also apply here. */
-    private boolean isDue(long baseOffset, long sizeBytes) {
+    private boolean isDue(long sizeBytes) {
         return sizeBytes >= Math.min(MIN_UPLOAD_BYTES, log.getRanges().getMaxSegmentBytes())
                 || shard.getTimeMs() - waitingSinceMs
                         >= Math.min(
                                 MAX_DELAY_MS,
                                 TieredSegments.getMaxAgeMs(replica.getTopic().config()))
-                || baseOffset < requiredOffset
                 || !replica.getDirectory().hasSpareSpace()
                 || replica.hasBrokerWithFullDirectory();
     }

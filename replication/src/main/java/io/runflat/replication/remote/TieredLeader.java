@@ -18,6 +18,11 @@ public final class TieredLeader {
         this.retention = new RemoteRetention(replica, remoteLog);
         this.collector = new ObjectCollector(replica, leader, remoteLog);
         remoteRanges.setCheckListener(this::runChecks);
+        uploader.onPartitionEpochChanged();
+    }
+
+    public void onPartitionEpochChanged() {
+        uploader.onPartitionEpochChanged();
     }
 
     public void stop() {

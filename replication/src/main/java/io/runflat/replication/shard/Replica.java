@@ -139,6 +139,9 @@ final class Replica implements Partition, PartitionLog.Listener {
             startRole();
         } else if (leader != null) {
             leader.onPartitionEpochChanged();
+            if (tieredLeader != null) {
+                tieredLeader.onPartitionEpochChanged();
+            }
         } else if (follower != null) {
             follower.onPartitionEpochChanged();
         }
