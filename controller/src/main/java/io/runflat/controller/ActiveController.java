@@ -13,6 +13,7 @@ import io.runflat.control.protocol.AlterGroupConfigsRequest;
 import io.runflat.control.protocol.AlterPartitionsRequest;
 import io.runflat.control.protocol.AlterQuotasRequest;
 import io.runflat.control.protocol.AlterReassignmentsRequest;
+import io.runflat.control.protocol.AlterReplicaDirectoriesRequest;
 import io.runflat.control.protocol.AlterTopicConfigsRequest;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ControllerRequest;
@@ -28,6 +29,7 @@ import io.runflat.control.protocol.ElectLeadersRequest;
 import io.runflat.control.protocol.Heartbeat;
 import io.runflat.control.protocol.Outcome;
 import io.runflat.control.protocol.RegisterBrokerRequest;
+import io.runflat.control.protocol.ReportLoadRequest;
 import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.control.protocol.ReportRemoteStoreRequest;
 import io.runflat.control.protocol.UnregisterBrokerRequest;
@@ -40,6 +42,7 @@ import io.runflat.controller.admin.SecurityControl;
 import io.runflat.controller.admin.TopicConfigControl;
 import io.runflat.controller.admin.TopicControl;
 import io.runflat.controller.admin.TopicTombstones;
+import io.runflat.controller.balance.Balancer;
 import io.runflat.controller.broker.BrokerControl;
 import io.runflat.controller.broker.BrokerProber;
 import io.runflat.controller.broker.BrokerRegistrations;
@@ -59,6 +62,7 @@ import io.runflat.metadata.MetadataState;
 import io.runflat.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -90,7 +94,7 @@ final class ActiveController {
     private final IsrProposals proposals;
     private final RecoveryElections recoveries;
     private final PreferredElections preferredElections;
-    private final Reassignments reassignments;
+    private final Balancer balancer;
     private final RecordDeletions recordDeletions;
     private final TopicTombstones tombstones;
     private final ReplacedIsrs replacedIsrs;
@@ -106,6 +110,7 @@ final class ActiveController {
     ActiveController(
             ControllerConfig config,
             EventLoop loop,
+            Executor plannerExecutor,
             Transport transport,
             RandomGenerator random,
             MetadataWriter writer) {
@@ -135,7 +140,18 @@ final class ActiveController {
                 state,
                 brokers::getLiveMs,
                 partitions);
-        this.reassignments = new Reassignments(writer, partitions);
+        this.balancer = new Balancer(
+                config.balancer(),
+                new Balancer.Environment(
+                        config.placementWidth(),
+                        config.autoLeaderRebalance(),
+                        config.substitutes().gracePeriodMs(),
+                        this::createCapacity,
+                        brokerId -> brokers.getSession(brokerId).getAppliedVersion(),
+                        loop,
+                        plannerExecutor),
+                writer,
+                new Reassignments(writer, partitions));
         this.recordDeletions = new RecordDeletions(writer);
         this.tombstones = new TopicTombstones(writer, brokers);
         this.replacedIsrs = new ReplacedIsrs(writer, brokers);
@@ -217,6 +233,7 @@ final class ActiveController {
         brokers.advanceTime(elapsedMs);
         partitions.advanceTime(elapsedMs, brokers::isUnresponsive, brokers::hasSpareCapacity);
         recoveries.advanceTime(elapsedMs);
+        balancer.handleTick(brokers.hasUnresponsiveBroker());
         preferredElections.advanceTime(elapsedMs, brokers.hasUnresponsiveBroker());
         clusterVersion.advanceTime(elapsedMs);
         topicConfigs.applyBrokerDefaults();
@@ -239,6 +256,7 @@ final class ActiveController {
             case RegisterBrokerRequest request -> serveRequest(request, this::registerBroker, responder);
             case AlterPartitionsRequest request -> serveRequest(request, proposals::alterPartitions, responder);
             case ReportPositionsRequest request -> serveRequest(request, recoveries::reportPositions, responder);
+            case ReportLoadRequest request -> serveRequest(request, balancer::reportLoad, responder);
             case AllocateProducerIdsRequest request -> serveRequest(request, this::allocateProducerIds, responder);
             case ReportRemoteStoreRequest request ->
                 serveRequest(request, _ -> RemoteStorageControl.applyReport(writer, request), responder);
@@ -261,7 +279,11 @@ final class ActiveController {
             case AlterTopicConfigsRequest request ->
                 serveGrowthRequest(request, stamp, topicConfigs::alterConfigs, responder);
             case AlterBrokerConfigsRequest request ->
-                serveAdminRequest(request, stamp, brokerConfigs::alterConfigs, responder);
+                serveAdminRequest(
+                        request,
+                        stamp,
+                        _ -> balancer.alterSettings(() -> brokerConfigs.alterConfigs(request)),
+                        responder);
             case AlterGroupConfigsRequest request ->
                 serveAdminRequest(request, stamp, groupConfigs::alterConfigs, responder);
             case UnregisterBrokerRequest request ->
@@ -274,7 +296,9 @@ final class ActiveController {
                         request, stamp, _ -> security.alterCredentials(request, createCapacity()), responder);
             case AlterQuotasRequest request -> serveGrowthRequest(request, stamp, security::alterQuotas, responder);
             case AlterReassignmentsRequest request ->
-                serveGrowthRequest(request, stamp, reassignments::alterReassignments, responder);
+                serveGrowthRequest(request, stamp, balancer::alterReassignments, responder);
+            case AlterReplicaDirectoriesRequest request ->
+                serveAdminRequest(request, stamp, balancer::alterReplicaDirectories, responder);
             case ElectLeadersRequest request -> serveAwaitedRequest(request, stamp, this::electLeaders, responder);
         }
         if (writer.isBatchLarge()) {
@@ -436,6 +460,7 @@ final class ActiveController {
                 writer.getMatchIndexes(),
                 findStalledPartitions(),
                 findSearchAwaitedBrokers(),
-                recoveries.describeElections());
+                recoveries.describeElections(),
+                balancer.getStatus());
     }
 }

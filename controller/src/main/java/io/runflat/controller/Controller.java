@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -43,6 +44,7 @@ public final class Controller {
 
     private final ControllerConfig config;
     private final EventLoop loop;
+    private final Executor plannerExecutor;
     private final Transport transport;
     private final MetadataLog log;
     private final RandomGenerator random;
@@ -75,16 +77,19 @@ public final class Controller {
 
     /**
      * {@code onFatalError} gets a message for the operator, on {@code loop}, after the controller has closed itself.
+     * {@code plannerExecutor} computes the balancer's plans, one task at a time and in order.
      */
     public Controller(
             ControllerConfig config,
             EventLoop loop,
+            Executor plannerExecutor,
             Transport transport,
             MetadataLog log,
             RandomGenerator random,
             Consumer<String> onFatalError) {
         this.config = config;
         this.loop = loop;
+        this.plannerExecutor = plannerExecutor;
         this.transport = transport;
         this.log = log;
         this.random = random;
@@ -325,7 +330,7 @@ public final class Controller {
             newWriter.flushBatch();
             return;
         }
-        active = new ActiveController(config, loop, transport, random, newWriter);
+        active = new ActiveController(config, loop, plannerExecutor, transport, random, newWriter);
         active.start();
         disconnectedBrokerIds.forEach(active::handleDisconnect);
         clusterTime = new ClusterTimeControl(config.witnessIntervalMs(), loop, random, committed, newWriter);

@@ -1,6 +1,7 @@
 package io.runflat.controller;
 
 import io.runflat.common.Endpoint;
+import io.runflat.controller.balance.BalancerConfig;
 import io.runflat.controller.partition.SubstituteConfig;
 import java.util.List;
 import java.util.SortedMap;
@@ -31,6 +32,7 @@ public record ControllerConfig(
         long leaderRebalanceIntervalMs,
         long witnessIntervalMs,
         SubstituteConfig substitutes,
+        BalancerConfig balancer,
         long heapBytes,
         long acceptedLossVersion,
         List<Integer> acceptedLossBrokerIds) {
@@ -64,21 +66,29 @@ public record ControllerConfig(
                 DEFAULT_LEADER_REBALANCE_INTERVAL_MS,
                 DEFAULT_WITNESS_INTERVAL_MS,
                 substitutes,
+                BalancerConfig.DEFAULT,
                 DEFAULT_HEAP_BYTES,
                 /* acceptedLossVersion= */ 0,
                 /* acceptedLossBrokerIds= */ List.of());
     }
 
     public ControllerConfig withHeapBytes(long newHeapBytes) {
-        return createCopy(newHeapBytes, acceptedLossVersion, acceptedLossBrokerIds);
+        return createCopy(balancer, newHeapBytes, acceptedLossVersion, acceptedLossBrokerIds);
     }
 
     public ControllerConfig withAcceptedLoss(long version, List<Integer> brokerIds) {
-        return createCopy(heapBytes, version, brokerIds);
+        return createCopy(balancer, heapBytes, version, brokerIds);
+    }
+
+    public ControllerConfig withBalancer(BalancerConfig newBalancer) {
+        return createCopy(newBalancer, heapBytes, acceptedLossVersion, acceptedLossBrokerIds);
     }
 
     private ControllerConfig createCopy(
-            long newHeapBytes, long newAcceptedLossVersion, List<Integer> newAcceptedLossBrokerIds) {
+            BalancerConfig newBalancer,
+            long newHeapBytes,
+            long newAcceptedLossVersion,
+            List<Integer> newAcceptedLossBrokerIds) {
         return new ControllerConfig(
                 nodeId,
                 clusterId,
@@ -90,6 +100,7 @@ public record ControllerConfig(
                 leaderRebalanceIntervalMs,
                 witnessIntervalMs,
                 substitutes,
+                newBalancer,
                 newHeapBytes,
                 newAcceptedLossVersion,
                 newAcceptedLossBrokerIds);

@@ -15,6 +15,7 @@ import io.runflat.control.protocol.DeleteTopicsRequest;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicDefaults;
+import io.runflat.placement.Move;
 import io.runflat.placement.ReassignmentPlanner;
 import java.util.List;
 import java.util.Map;
@@ -166,7 +167,7 @@ class LostReplicaTest extends SubstituteFixture {
         cluster.crashBroker(4);
 
         assertThat(ReassignmentPlanner.planDrain(cluster.getImage(), 6, 3, Set.of()))
-                .extracting(ReassignmentPlanner.Move::targetReplicas)
+                .extracting(Move::targetReplicas)
                 .containsExactly(List.of(1, 2, 5));
     }
 

@@ -14,6 +14,7 @@ import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ControllerRequest;
 import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.control.protocol.ReportPositionsRequest;
+import io.runflat.controller.balance.BalancerConfig;
 import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.lifecycle.ClusterObserver;
 import io.runflat.lifecycle.ControllerClient;
@@ -57,6 +58,7 @@ final class TestCluster {
     final SimulatedNetwork network = new SimulatedNetwork(scheduler);
     final Map<Integer, SimulatedProcess> controllerProcesses = new TreeMap<>();
     final List<String> controllerErrors = new ArrayList<>();
+    BalancerConfig balancerConfig = BalancerConfig.DEFAULT;
     Long brokerHeapBytes;
     String bootstrapUser;
     long sessionTimeoutMs = ControllerConfig.DEFAULT_SESSION_TIMEOUT_MS;
@@ -122,7 +124,9 @@ final class TestCluster {
                                     ControllerConfig.DEFAULT_PLACEMENT_WIDTH,
                                     /* autoLeaderRebalance= */ true,
                                     substituteConfig)
-                            .withAcceptedLoss(acceptedLossVersion, acceptedLossBrokerIds),
+                            .withAcceptedLoss(acceptedLossVersion, acceptedLossBrokerIds)
+                            .withBalancer(balancerConfig),
+                    loop,
                     loop,
                     new OldVersionTransport(network.createTransport(process, endpoint), oldEndpoints),
                     log.createMember(nodeId, loop),

@@ -62,6 +62,11 @@ final class TestDirectory implements DataDirectory {
     }
 
     @Override
+    public long getSpareBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
     public boolean hasSpareSpace() {
         return true;
     }

@@ -149,7 +149,7 @@ public final class KafkaServer implements AutoCloseable {
                 new ScramCredentialApis(shards, adminChannel),
                 new QuotaApis(shards, adminChannel),
                 new DescribeQuorumApi(adminChannel),
-                new LogDirsApi(shards, directories));
+                new LogDirsApi(config.brokerId(), shards, directories, adminChannel));
         apis.forEach(family -> family.registerHandlers(registry));
         additionalApis.forEach(family -> family.registerHandlers(registry));
         producerIds.startPrefetching();

@@ -1,6 +1,9 @@
 package io.runflat.metadata;
 
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -17,6 +20,7 @@ public record BrokerOverrides(
     public static final int CLUSTER_DEFAULT = -1;
     public static final long UNLIMITED_RATE = Long.MAX_VALUE;
     public static final int DEFAULT_SLOW_BROKER_MIN_DELAY_MS = 20;
+    public static final int DEFAULT_MAX_MOVES_PER_BROKER = 4;
     public static final BrokerOverrides EMPTY = new BrokerOverrides(Collections.emptySortedMap());
 
     public BrokerOverrides(SortedMap<Integer, Map<String, String>> valuesByBroker) {
@@ -45,6 +49,31 @@ public record BrokerOverrides(
 
     public boolean isCordoned(int brokerId) {
         return findValue(brokerId, BrokerSetting.CORDONED_LOG_DIRS) != null;
+    }
+
+    public boolean isDraining(int brokerId) {
+        return isCordoned(brokerId) && Boolean.parseBoolean(findValue(brokerId, BrokerSetting.DRAIN_ENABLE));
+    }
+
+    public boolean isRebalancing() {
+        return Boolean.parseBoolean(findValue(CLUSTER_DEFAULT, BrokerSetting.REBALANCE_ENABLE));
+    }
+
+    public BalancerMode getBalancerMode(BalancerMode controllerMode) {
+        String value = findValue(CLUSTER_DEFAULT, BrokerSetting.BALANCER_MODE);
+        return value == null ? controllerMode : BalancerMode.valueOf(value.toUpperCase(Locale.ROOT));
+    }
+
+    public int getMaxMovesPerBroker() {
+        String value = findValue(CLUSTER_DEFAULT, BrokerSetting.REASSIGNMENT_MAX_MOVES);
+        return value == null ? DEFAULT_MAX_MOVES_PER_BROKER : Integer.parseInt(value);
+    }
+
+    public List<Integer> getLostBrokerIds() {
+        String value = findValue(CLUSTER_DEFAULT, BrokerSetting.REASSIGNMENT_LOST_BROKERS);
+        return value == null
+                ? List.of()
+                : Arrays.stream(value.split(",")).map(Integer::valueOf).toList();
     }
 
     /**

@@ -7,6 +7,23 @@ import java.util.List;
 public enum BrokerSetting {
     CORDONED_LOG_DIRS(
             "cordoned.log.dirs", TopicSetting.Type.LIST, "With the value *, the broker gets no new replicas."),
+    BALANCER_MODE("balancer.mode", TopicSetting.Type.STRING, "Overrides the controllers' setting of the same name."),
+    DRAIN_ENABLE(
+            "drain.enable",
+            TopicSetting.Type.BOOLEAN,
+            "Moves all replicas off a cordoned broker. The controller then deletes the setting."),
+    REBALANCE_ENABLE(
+            "rebalance.enable",
+            TopicSetting.Type.BOOLEAN,
+            "Evens out the replicas and preferred leaders, including explicit assignments. The controller then deletes the setting."),
+    REASSIGNMENT_MAX_MOVES(
+            "reassignment.max.moves.per.broker",
+            TopicSetting.Type.INT,
+            "The concurrent moves that the controller lets a broker send or receive."),
+    REASSIGNMENT_LOST_BROKERS(
+            "reassignment.lost.brokers",
+            TopicSetting.Type.LIST,
+            "The brokers for whose recovery a drain or rebalance does not wait."),
     FOLLOWER_THROTTLED_RATE(
             "follower.replication.throttled.rate",
             TopicSetting.Type.LONG,
@@ -54,6 +71,23 @@ public enum BrokerSetting {
         return values()[names.indexOf(settingName)];
     }
 
+    /** Returns whether the setting can only be the default of all brokers. */
+    public boolean isClusterWide() {
+        return switch (this) {
+            case BALANCER_MODE,
+                    REBALANCE_ENABLE,
+                    REASSIGNMENT_MAX_MOVES,
+                    REASSIGNMENT_LOST_BROKERS,
+                    OFFSETS_SKIP_LOST_RANGES -> true;
+            default -> false;
+        };
+    }
+
+    /** Returns whether the setting cannot be the default of all brokers. */
+    public boolean needsBrokerId() {
+        return this == CORDONED_LOG_DIRS || this == DRAIN_ENABLE;
+    }
+
     public String getName() {
         return settingName;
     }
@@ -75,11 +109,19 @@ public enum BrokerSetting {
         SettingValidator validator = switch (this) {
             case CORDONED_LOG_DIRS ->
                 SettingValidator.requireChoice("single directories cannot be cordoned", ALL_DIRECTORIES);
-            case OFFSETS_SKIP_LOST_RANGES, RETAIN_UNASSIGNED_LOGS ->
+            case BALANCER_MODE ->
+                SettingValidator.requireChoice(
+                        "not a mode",
+                        Arrays.stream(BalancerMode.values())
+                                .map(BalancerMode::toString)
+                                .toArray(String[]::new));
+            case REASSIGNMENT_LOST_BROKERS -> SettingValidator.requireBrokerIds();
+            case DRAIN_ENABLE, REBALANCE_ENABLE, OFFSETS_SKIP_LOST_RANGES, RETAIN_UNASSIGNED_LOGS ->
                 SettingValidator.requireChoice("not a boolean", "true", "false");
             case FOLLOWER_THROTTLED_RATE, LEADER_THROTTLED_RATE, REASSIGNMENT_THROTTLED_RATE ->
                 SettingValidator.requireRange(1, Long.MAX_VALUE);
-            case SLOW_BROKER_MIN_DELAY_MS -> SettingValidator.requireRange(1, Integer.MAX_VALUE);
+            case REASSIGNMENT_MAX_MOVES, SLOW_BROKER_MIN_DELAY_MS ->
+                SettingValidator.requireRange(1, Integer.MAX_VALUE);
         };
         return validator.parseValue(settingName, value.strip());
     }

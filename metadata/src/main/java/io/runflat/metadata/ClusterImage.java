@@ -29,6 +29,7 @@ public record ClusterImage(
         SortedMap<String, MetadataRecord.TopicTombstone> tombstones,
         int clusterVersion,
         RemoteStorageState remoteStorage,
+        Placements placements,
         @Nullable Changes changes) {
     /** The topics that may differ from those of the image with {@code previousVersion}; see {@link MetadataDelta}. */
     public record Changes(long previousVersion, List<TopicId> topicIds) {}
@@ -66,6 +67,7 @@ public record ClusterImage(
                 tombstones,
                 clusterVersion,
                 RemoteStorageState.EMPTY,
+                Placements.EMPTY,
                 null);
     }
 
@@ -122,7 +124,8 @@ public record ClusterImage(
                 overrides,
                 tombstones,
                 clusterVersion,
-                remoteStorage);
+                remoteStorage,
+                placements);
     }
 
     public boolean hasLogSearch() {

@@ -58,5 +58,8 @@ public final class ClusterVersion {
     /** Topics may be tiered, and the metadata holds a {@link RemoteStorageState}. */
     public static final int TIERED_STORAGE = 4;
 
+    /** Brokers report their load, and the metadata has {@link Placements}. */
+    public static final int BALANCING = 4;
+
     private ClusterVersion() {}
 }

@@ -1,11 +1,14 @@
 package io.runflat.metadata;
 
+import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import io.runflat.common.WireTag;
 import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.QuotaKey;
 import io.runflat.metadata.security.ScramCredential;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +95,49 @@ public sealed interface MetadataRecord {
     /** Replaces the dynamic settings of a broker or of {@link BrokerOverrides#CLUSTER_DEFAULT}. */
     @WireTag(8)
     record BrokerConfig(int brokerId, Map<String, String> values) implements MetadataRecord {}
+
+    /**
+     * Replaces the partitions of a topic whose replicas an operator has chosen, so that only a drain moves them.
+     * Requires {@link ClusterVersion#BALANCING}.
+     *
+     * @param bitmap their indexes, in the format of {@link BitSet#toLongArray}
+     */
+    @WireTag(75)
+    record PinnedPartitions(TopicId topicId, List<Long> bitmap) implements MetadataRecord {
+        public static PinnedPartitions create(TopicId topicId, BitSet indexes) {
+            return new PinnedPartitions(
+                    topicId, Arrays.stream(indexes.toLongArray()).boxed().toList());
+        }
+    }
+
+    /**
+     * Names the directory in which a broker creates its replica. Requires {@link ClusterVersion#BALANCING}.
+     *
+     * @param requested whether an operator has asked for it, so that an existing replica must move there
+     * @param relocation present from the start of the reassignment that removes the existing replica until the start of
+     *     the one that adds it again
+     */
+    @WireTag(76)
+    record DirectoryTarget(
+            PartitionId partitionId,
+            int brokerId,
+            DirectoryId directoryId,
+            boolean requested,
+            @Nullable Relocation relocation)
+            implements MetadataRecord {
+        /**
+         * @param replicaIndex the broker's position among the replicas
+         * @param temporaryBrokerId the broker that has this position meanwhile, or {@link PartitionInfo#NO_BROKER}
+         */
+        public record Relocation(int replicaIndex, int temporaryBrokerId) {}
+
+        public DirectoryTarget withRelocation(@Nullable Relocation newRelocation) {
+            return new DirectoryTarget(partitionId, brokerId, directoryId, requested, newRelocation);
+        }
+    }
+
+    @WireTag(77)
+    record DirectoryTargetRemoval(PartitionId partitionId, int brokerId) implements MetadataRecord {}
 
     /** Removes a broker that has no replica, with its dynamic settings. */
     @WireTag(9)

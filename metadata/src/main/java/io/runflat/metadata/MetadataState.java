@@ -43,6 +43,7 @@ public final class MetadataState {
     private MetadataRecord.Formation formation = new MetadataRecord.Formation(NO_FORMATION_ID, "");
     private BrokerOverrides overrides = BrokerOverrides.EMPTY;
     private RemoteStorageState remoteStorage = RemoteStorageState.EMPTY;
+    private Placements placements = Placements.EMPTY;
     private Set<Integer> expectedBrokerIds = new TreeSet<>();
     private int clusterVersion = ClusterVersion.INITIAL;
     private int partitionCount;
@@ -77,6 +78,11 @@ public final class MetadataState {
                 overrides = overrides.replaceValues(config.brokerId(), config.values());
             case MetadataRecord.GroupConfig config ->
                 overrides = overrides.replaceGroupValues(config.groupId(), config.values());
+            case MetadataRecord.PinnedPartitions pinned -> placements = placements.withPins(pinned);
+            case MetadataRecord.DirectoryTarget target ->
+                placements = placements.withDirectoryTarget(target.partitionId(), target.brokerId(), target);
+            case MetadataRecord.DirectoryTargetRemoval removal ->
+                placements = placements.withDirectoryTarget(removal.partitionId(), removal.brokerId(), null);
             case MetadataRecord.BrokerRemoval removal -> removeBroker(removal.brokerId());
             case MetadataRecord.Topic topic -> putTopic(topic);
             case MetadataRecord.Partition partition -> putPartition(partition);
@@ -139,6 +145,7 @@ public final class MetadataState {
         TopicState topic = getTopic(topicId);
         topics.remove(topicId);
         topicsById.remove(topicId);
+        placements = placements.withoutTopic(topicId);
         topicsByName.remove(topic.getName());
         partitionCount -= topic.getPartitions().size();
         if (partitionIndex != null) {
@@ -188,6 +195,8 @@ public final class MetadataState {
             records.add(topic.createRecord(topic.getConfig()));
         }
         forEachPartition((id, partition) -> records.add(new MetadataRecord.Partition(id, partition)));
+        records.addAll(placements.pins().values());
+        placements.streamDirectoryTargets().forEach(records::add);
         return records;
     }
 
@@ -212,6 +221,7 @@ public final class MetadataState {
                 Collections.unmodifiableSortedMap(new TreeMap<>(tombstones)),
                 clusterVersion,
                 remoteStorage,
+                placements,
                 changes);
     }
 
@@ -269,6 +279,10 @@ public final class MetadataState {
 
     public RemoteStorageState getRemoteStorage() {
         return remoteStorage;
+    }
+
+    public Placements getPlacements() {
+        return placements;
     }
 
     public int getInitialLeaderEpoch() {

@@ -27,6 +27,7 @@ public final class PartitionIndex {
         UNDER_REPLICATED(
                 partition -> partition.isr().size() < partition.replicas().size()),
         HAS_SUBSTITUTES(partition -> !partition.substitutes().isEmpty()),
+        REASSIGNING(partition -> !partition.targetReplicas().isEmpty()),
         HAS_HANDOVER(partition -> partition.handoverTarget() != PartitionInfo.NO_BROKER);
 
         private static final List<Condition> ALL = List.of(values());

@@ -223,6 +223,13 @@ public record PartitionInfo(
                 : replicas.subList(0, replicas.size() - substitutes().size());
     }
 
+    /** Returns the assigned replicas before the current reassignment. */
+    public List<Integer> getOriginalReplicas() {
+        return getAssignedReplicas().stream()
+                .filter(id -> !addingReplicas.contains(id))
+                .toList();
+    }
+
     public boolean isComplete(int brokerId) {
         return !incompleteReplicas().contains(brokerId);
     }

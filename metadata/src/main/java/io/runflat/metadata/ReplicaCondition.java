@@ -55,6 +55,10 @@ public enum ReplicaCondition {
         return this == SHUTTING_DOWN;
     }
 
+    public boolean isUnwritable() {
+        return this == FULL || this == UNAVAILABLE;
+    }
+
     public boolean isBetterThan(ReplicaCondition other) {
         return compareTo(other) < 0;
     }

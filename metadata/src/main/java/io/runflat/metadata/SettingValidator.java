@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The valid values of a topic or broker setting. {@code parser} returns the canonical form of a value. */
 record SettingValidator(String validValues, UnaryOperator<String> parser) {
@@ -84,5 +85,16 @@ record SettingValidator(String validValues, UnaryOperator<String> parser) {
             }
             return Long.toString(number);
         });
+    }
+
+    static SettingValidator requireBrokerIds() {
+        SettingValidator idValidator = requireRange(0, Integer.MAX_VALUE);
+        return new SettingValidator(
+                "a comma-separated list of broker IDs",
+                value -> Arrays.stream(value.split(",", -1))
+                        .map(String::strip)
+                        .map(idValidator.parser())
+                        .distinct()
+                        .collect(Collectors.joining(",")));
     }
 }

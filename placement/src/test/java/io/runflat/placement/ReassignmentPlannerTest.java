@@ -14,7 +14,6 @@ import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
-import io.runflat.placement.ReassignmentPlanner.Move;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -219,7 +218,10 @@ class ReassignmentPlannerTest {
         startMoveToUnwritableDirectory(health);
         ClusterImage image = state.createImage(1);
 
-        assertThat(ReassignmentPlanner.planDrain(image, WIDTH, 0, Set.of(3))).isEmpty();
+        // The cancellation lets the next plan use the other directory of broker 3.
+        assertThat(ReassignmentPlanner.planDrain(image, WIDTH, 0, Set.of(3)))
+                .extracting(Move::targetReplicas)
+                .containsExactly(List.of(0, 1, 2));
         assertThat(ReassignmentPlanner.planDrain(image, WIDTH, 0, ReassignmentPlanner.findExpectedBrokerIds(image)))
                 .extracting(Move::targetReplicas)
                 .containsExactly(List.of(4, 1, 2));

@@ -53,6 +53,9 @@ public interface DataDirectory {
     /** Returns whether the last check found another reserve of free space beyond the one below which it is full. */
     boolean hasSpareSpace();
 
+    /** The free space beyond the level of {@link #hasSpareSpace}, or a negative number below that level. */
+    long getSpareBytes();
+
     BackgroundLimit getBackgroundLimit();
 
     /** The partitions whose logs have known {@link LogDamage damage}. */

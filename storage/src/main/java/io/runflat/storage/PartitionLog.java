@@ -67,6 +67,9 @@ public interface PartitionLog extends BatchReader {
 
     long getSizeBytes();
 
+    /** Like {@link #getSizeBytes}, but counts the segments after their compression. */
+    long getStoredBytes();
+
     EpochHistory getEpochHistory();
 
     ProducerHistory getProducerHistory();

@@ -1,13 +1,17 @@
 package io.runflat.cli.operator;
 
+import static io.runflat.cli.operator.ClusterConnection.createChange;
+
 import io.runflat.cli.operator.ClusterConnection.ClusterState;
+import io.runflat.control.protocol.AlterBrokerConfigsRequest;
 import io.runflat.control.protocol.UnregisterBrokerRequest;
 import io.runflat.local.HelpOption;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.placement.Move;
 import io.runflat.placement.ReassignmentPlanner;
-import io.runflat.placement.ReassignmentPlanner.Move;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -108,8 +112,18 @@ public final class BrokerCommand {
         }
 
         @Override
-        void prepareCluster(ClusterConnection cluster) {
-            cluster.alterBrokerSetting(brokerId, BrokerSetting.CORDONED_LOG_DIRS, BrokerSetting.ALL_DIRECTORIES);
+        AlterBrokerConfigsRequest.Broker createRequest() {
+            return new AlterBrokerConfigsRequest.Broker(
+                    brokerId,
+                    List.of(
+                            createChange(BrokerSetting.CORDONED_LOG_DIRS, BrokerSetting.ALL_DIRECTORIES),
+                            createChange(BrokerSetting.DRAIN_ENABLE, "true")),
+                    false);
+        }
+
+        @Override
+        boolean isRequested(BrokerOverrides overrides) {
+            return overrides.isDraining(brokerId);
         }
 
         @Override
@@ -118,9 +132,7 @@ public final class BrokerCommand {
         }
     }
 
-    @Command(
-            name = "uncordon",
-            description = "Let a drained broker get replicas again; 'cluster rebalance' then moves some to it.")
+    @Command(name = "uncordon", description = "End a broker's drain, and let it get replicas again.")
     static final class Uncordon extends OperatorCommand {
         @Mixin
         ConnectionOptions connection;
@@ -132,7 +144,10 @@ public final class BrokerCommand {
         int runCommand() throws IOException {
             try (ClusterConnection cluster = connection.openConnection()) {
                 ClusterConnection.requireBroker(cluster.readState().image(), brokerId);
-                cluster.alterBrokerSetting(brokerId, BrokerSetting.CORDONED_LOG_DIRS, null);
+                cluster.alterBrokerSettings(
+                        brokerId,
+                        createChange(BrokerSetting.CORDONED_LOG_DIRS, null),
+                        createChange(BrokerSetting.DRAIN_ENABLE, null));
             }
             printResult(
                     Map.of("uncordonedBrokerId", brokerId),

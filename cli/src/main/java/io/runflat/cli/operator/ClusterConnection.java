@@ -218,13 +218,19 @@ final class ClusterConnection implements AutoCloseable {
     }
 
     /** Deletes the setting if {@code value} is null. */
-    void alterBrokerSetting(int brokerId, BrokerSetting setting, @Nullable String value) {
-        Change change = new Change(setting.getName(), value == null ? Operation.DELETE : Operation.SET, value);
-        var request = new AlterBrokerConfigsRequest(
-                List.of(new AlterBrokerConfigsRequest.Broker(brokerId, List.of(change), false)), false);
+    static Change createChange(BrokerSetting setting, @Nullable String value) {
+        return new Change(setting.getName(), value == null ? Operation.DELETE : Operation.SET, value);
+    }
+
+    void alterBrokerSettings(int brokerId, Change... changes) {
+        alterBrokerSettings(List.of(new AlterBrokerConfigsRequest.Broker(brokerId, List.of(changes), false)));
+    }
+
+    void alterBrokerSettings(List<AlterBrokerConfigsRequest.Broker> alterations) {
         Outcome.Response response = sendIdempotentRequest(
-                request, result -> result.outcomes().getFirst().error());
-        requireSuccess("change " + setting.getName(), response.outcomes().getFirst());
+                new AlterBrokerConfigsRequest(alterations, false),
+                result -> result.outcomes().getFirst().error());
+        response.outcomes().forEach(outcome -> requireSuccess("change the dynamic settings", outcome));
     }
 
     <R> R sendRequest(ControllerRequest<R> request) {

@@ -7,6 +7,7 @@ import io.runflat.cli.operator.ClusterConnection.Controller;
 import io.runflat.cli.operator.NamedPartition.Summary;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.PartitionId;
+import io.runflat.control.protocol.BalancerStatus;
 import io.runflat.control.protocol.DescribeQuorumRequest.ElectionStatus;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
@@ -42,7 +43,8 @@ record ClusterReport(
         List<Summary> damagedPartitions,
         List<Summary> reassigningPartitions,
         List<Summary> substitutedPartitions,
-        List<BackfillReport> backfills) {
+        List<BackfillReport> backfills,
+        @Nullable BalancerStatus balancer) {
 
     enum Health {
         HEALTHY,
@@ -141,7 +143,8 @@ record ClusterReport(
                 damaged,
                 selectPartitions(summarizer, partitions, NamedPartition::isReassigning),
                 selectPartitions(summarizer, partitions, NamedPartition::hasSubstitutes),
-                BackfillReport.createReports(image, statuses));
+                BackfillReport.createReports(image, statuses),
+                state.quorum().balancer());
     }
 
     String describeHealth() {
@@ -207,6 +210,9 @@ record ClusterReport(
                 brokers.stream().map(ClusterReport::createRow).toList());
         if (!defaultBrokerSettings.isEmpty()) {
             output.println("Dynamic settings of all brokers: " + defaultBrokerSettings);
+        }
+        if (balancer != null) {
+            output.println(MoveProgress.describeBalancer(balancer));
         }
         printPartitions(output, "Offline", offlinePartitions);
         if (!electionWaits.isEmpty()) {

@@ -115,7 +115,7 @@ class ClusterReportTest {
                 new ClusterImage(1, 1, new TreeMap<>(Map.of(1, createBroker(false))), new TreeMap<>(), new TreeMap<>());
         var session = new DescribeQuorumRequest.BrokerSession(1, false, appliedVersion, 0);
         var quorum = new DescribeQuorumRequest.Response(
-                ControllerError.NONE, 100, 2, 1, 1, Map.of(), List.of(session), 0, null, null, null, null);
+                ControllerError.NONE, 100, 2, 1, 1, Map.of(), List.of(session), 0, null, null, null, null, null);
         return getHealth(new ClusterConnection.ClusterState(image, quorum)
                 .markUnconfirmedBrokersFenced()
                 .image()
@@ -136,6 +136,7 @@ class ClusterReportTest {
                         0,
                         null,
                         List.copyOf(stalledIds),
+                        null,
                         null,
                         null));
     }

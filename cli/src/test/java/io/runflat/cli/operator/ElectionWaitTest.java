@@ -202,7 +202,19 @@ class ElectionWaitTest {
     /** Also checks that the text has the same description and commands. */
     private ElectionWait describeWait(List<ElectionStatus> elections) {
         var quorum = new DescribeQuorumRequest.Response(
-                ControllerError.NONE, 100, 2, 1, 1, Map.of(), List.of(), 0, null, null, searchAwaitedIds, elections);
+                ControllerError.NONE,
+                100,
+                2,
+                1,
+                1,
+                Map.of(),
+                List.of(),
+                0,
+                null,
+                null,
+                searchAwaitedIds,
+                elections,
+                null);
         ClusterReport report = ClusterReport.createReport(
                 "test", new ClusterConnection.ClusterState(createImage(), quorum), List.of(), Map.of(), " --dir /c");
         StringWriter text = new StringWriter();

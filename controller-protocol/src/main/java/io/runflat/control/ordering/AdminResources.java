@@ -9,6 +9,7 @@ import io.runflat.control.protocol.AlterGroupConfigsRequest;
 import io.runflat.control.protocol.AlterPartitionsRequest;
 import io.runflat.control.protocol.AlterQuotasRequest;
 import io.runflat.control.protocol.AlterReassignmentsRequest;
+import io.runflat.control.protocol.AlterReplicaDirectoriesRequest;
 import io.runflat.control.protocol.AlterTopicConfigsRequest;
 import io.runflat.control.protocol.AlterTopicConfigsRequest.Change;
 import io.runflat.control.protocol.AlterTopicConfigsRequest.Operation;
@@ -22,6 +23,7 @@ import io.runflat.control.protocol.DeleteTopicsRequest;
 import io.runflat.control.protocol.DescribeQuorumRequest;
 import io.runflat.control.protocol.ElectLeadersRequest;
 import io.runflat.control.protocol.RegisterBrokerRequest;
+import io.runflat.control.protocol.ReportLoadRequest;
 import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.control.protocol.ReportRemoteStoreRequest;
 import io.runflat.control.protocol.UnregisterBrokerRequest;
@@ -93,6 +95,12 @@ public final class AdminResources {
                     addTopicCheck(id.topicId());
                     addWrite("replicas/" + id.topicId() + "/" + id.index());
                 });
+            case AlterReplicaDirectoriesRequest alteration ->
+                alteration.replicas().forEach(replica -> {
+                    PartitionId id = replica.partitionId();
+                    addTopicCheck(id.topicId());
+                    addWrite("directory/" + id.topicId() + "/" + id.index() + "/" + alteration.brokerId());
+                });
             case ElectLeadersRequest election ->
                 election.targets()
                         .forEach(target -> addTopicCheck(target.partitionId().topicId()));
@@ -130,6 +138,7 @@ public final class AdminResources {
             case UnregisterBrokerRequest _,
                     RegisterBrokerRequest _,
                     AlterPartitionsRequest _,
+                    ReportLoadRequest _,
                     ReportPositionsRequest _,
                     ReportRemoteStoreRequest _,
                     AllocateProducerIdsRequest _,

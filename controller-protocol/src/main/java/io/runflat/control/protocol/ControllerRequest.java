@@ -9,6 +9,7 @@ public sealed interface ControllerRequest<R>
                 AlterPartitionsRequest,
                 AlterQuotasRequest,
                 AlterReassignmentsRequest,
+                AlterReplicaDirectoriesRequest,
                 AlterTopicConfigsRequest,
                 CreateAclsRequest,
                 CreatePartitionsRequest,
@@ -19,6 +20,7 @@ public sealed interface ControllerRequest<R>
                 DescribeQuorumRequest,
                 ElectLeadersRequest,
                 RegisterBrokerRequest,
+                ReportLoadRequest,
                 ReportPositionsRequest,
                 ReportRemoteStoreRequest,
                 UnregisterBrokerRequest {

@@ -31,7 +31,7 @@ public record DescribeQuorumRequest() implements ControllerRequest<DescribeQuoru
      * @param committedIndex the Raft index of the entry that produced {@code metadataVersion}
      * @param stalledPartitions those that cannot commit although the metadata allows it
      * @param searchAwaitedBrokers those, registered or not, for which the log searches wait
-     * @param elections null from release 0.3.0
+     * @param elections null from release 0.3.0, like {@code balancer}
      */
     public record Response(
             ControllerError error,
@@ -45,10 +45,11 @@ public record DescribeQuorumRequest() implements ControllerRequest<DescribeQuoru
             @Nullable Map<Integer, Long> matchIndexes,
             @Nullable List<PartitionId> stalledPartitions,
             @Nullable List<Integer> searchAwaitedBrokers,
-            @Nullable List<ElectionStatus> elections) {}
+            @Nullable List<ElectionStatus> elections,
+            @Nullable BalancerStatus balancer) {}
 
     @Override
     public Response createErrorResponse(ControllerError error) {
-        return new Response(error, -1, -1, -1, -1, Map.of(), List.of(), 0, null, null, null, null);
+        return new Response(error, -1, -1, -1, -1, Map.of(), List.of(), 0, null, null, null, null, null);
     }
 }

@@ -68,10 +68,10 @@ public final class BrokerConfigControl {
         }
         try {
             BrokerSetting setting = BrokerSetting.getByName(change.name());
-            if (setting == BrokerSetting.CORDONED_LOG_DIRS && brokerId == CLUSTER_DEFAULT) {
+            if (setting.needsBrokerId() && brokerId == CLUSTER_DEFAULT) {
                 throw new RejectionException(INVALID_CONFIG, change.name() + " needs a broker ID");
             }
-            if (setting == BrokerSetting.OFFSETS_SKIP_LOST_RANGES && brokerId != CLUSTER_DEFAULT) {
+            if (setting.isClusterWide() && brokerId != CLUSTER_DEFAULT) {
                 throw new RejectionException(
                         INVALID_CONFIG, change.name() + " can only be set as the default of all brokers");
             }

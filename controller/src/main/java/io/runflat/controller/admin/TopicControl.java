@@ -13,8 +13,8 @@ import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.control.protocol.CreateTopicsRequest.CreatedTopic;
 import io.runflat.control.protocol.DeleteTopicsRequest;
 import io.runflat.control.protocol.Outcome;
+import io.runflat.controller.balance.Pins;
 import io.runflat.controller.partition.PartitionControl;
-import io.runflat.controller.partition.Reassignments;
 import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.controller.validation.RejectionException;
@@ -108,7 +108,7 @@ public final class TopicControl {
         if (!request.validateOnly()) {
             LOG.info("Creating topic {} with ID {} and {} partitions", topic.name(), topicId, layout.partitionCount());
             writer.writeRecord(new MetadataRecord.Topic(topicId, topic.name(), config, describeCreation(topic.name())));
-            addPartitions(state.getTopic(topicId), assignments, placer);
+            addPartitions(state.getTopic(topicId), layout, assignments, placer);
         }
         return new CreatedTopic(topicId, layout.partitionCount(), layout.replicationFactor(), config);
     }
@@ -170,12 +170,16 @@ public final class TopicControl {
         return assignments;
     }
 
-    private void addPartitions(TopicState topic, List<List<Integer>> assignments, ReplicaPlacer placer) {
+    private void addPartitions(TopicState topic, Layout layout, List<List<Integer>> assignments, ReplicaPlacer placer) {
+        int startIndex = topic.getPartitions().size();
         for (List<Integer> replicas : assignments) {
             List<DirectoryId> directories =
                     replicas.stream().map(placer::assignDirectory).toList();
             partitions.createPartition(
                     new PartitionId(topic.getId(), topic.getPartitions().size()), replicas, directories);
+        }
+        if (!layout.assignments().isEmpty()) {
+            Pins.pinPartitions(writer, topic, startIndex);
         }
     }
 
@@ -191,14 +195,13 @@ public final class TopicControl {
                         "Topic " + topic.getName() + " has " + currentCount + " partitions; the requested count "
                                 + extension.partitionCount() + " is not higher");
             }
-            int replicationFactor = Reassignments.getOriginalReplicas(
-                            topic.getPartitions().getFirst())
-                    .size();
+            int replicationFactor =
+                    topic.getPartitions().getFirst().getOriginalReplicas().size();
             Layout layout =
                     new Layout(extension.partitionCount() - currentCount, replicationFactor, extension.assignments());
             List<List<Integer>> assignments = placePartitions(layout, topic.getPartitions(), 0, placer, capacity);
             if (!request.validateOnly()) {
-                addPartitions(topic, assignments, placer);
+                addPartitions(topic, layout, assignments, placer);
             }
         });
     }

@@ -8,6 +8,7 @@ import io.runflat.control.log.MetadataWriter;
 import io.runflat.control.protocol.ControllerServices;
 import io.runflat.control.protocol.ControllerStatus;
 import io.runflat.control.protocol.Heartbeat;
+import io.runflat.controller.balance.Pins;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
@@ -74,7 +75,12 @@ public final class ClusterVersionControl {
         MetadataState state = writer.getState();
         if (state.getClusterVersion() < version) {
             LOG.info("Raising the cluster version from {} to {}", state.getClusterVersion(), version);
+            boolean arePinsUnknown = state.getClusterVersion() < ClusterVersion.BALANCING;
             writer.writeRecord(new MetadataRecord.ClusterVersionChange(version));
+            // Earlier releases do not record which assignments are an operator's.
+            if (arePinsUnknown && !state.getBrokerOverrides().isRebalancing()) {
+                state.getTopics().forEach(topic -> Pins.pinPartitions(writer, topic, 0));
+            }
             state.getSecurity().createUpgradeRecords().forEach(writer::writeRecord);
         }
     }

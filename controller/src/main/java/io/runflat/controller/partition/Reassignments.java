@@ -1,10 +1,10 @@
 package io.runflat.controller.partition;
 
 import io.runflat.common.DirectoryId;
+import io.runflat.common.PartitionId;
 import io.runflat.control.log.MetadataWriter;
 import io.runflat.control.protocol.AlterReassignmentsRequest;
 import io.runflat.control.protocol.ControllerError;
-import io.runflat.control.protocol.Outcome;
 import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.controller.validation.RejectionException;
@@ -33,16 +33,11 @@ public final class Reassignments {
         this.partitions = partitions;
     }
 
-    public Outcome.Response alterReassignments(AlterReassignmentsRequest request, ClusterCapacity capacity) {
-        return RejectionException.collectOutcomes(
-                request.reassignments(),
-                reassignment -> alterReassignment(reassignment, request.allowReplicationFactorChange(), capacity));
-    }
-
-    private void alterReassignment(
+    /** @throws RejectionException if the request is invalid, which changes nothing */
+    public void alterReassignment(
             AlterReassignmentsRequest.Reassignment reassignment, boolean allowFactorChange, ClusterCapacity capacity) {
         PartitionInfo partition = EpochChecks.requirePartition(state, reassignment.partitionId());
-        List<Integer> originalReplicas = getOriginalReplicas(partition);
+        List<Integer> originalReplicas = partition.getOriginalReplicas();
         List<Integer> targetReplicas = reassignment.targetReplicas();
         if (targetReplicas == null) {
             if (partition.targetReplicas().isEmpty()) {
@@ -63,15 +58,14 @@ public final class Reassignments {
                 .filter(id -> !partition.replicas().contains(id))
                 .toList());
         writer.advanceVersion();
-        PartitionChange change = new PartitionChange(partition);
-        applyTargets(change, targetReplicas);
-        partitions.writeChange(reassignment.partitionId(), change);
+        writeTargets(reassignment.partitionId(), partition, targetReplicas);
     }
 
-    public static List<Integer> getOriginalReplicas(PartitionInfo partition) {
-        return partition.getAssignedReplicas().stream()
-                .filter(id -> !partition.addingReplicas().contains(id))
-                .toList();
+    /** {@code targetReplicas} must be distinct, registered brokers. */
+    public void writeTargets(PartitionId partitionId, PartitionInfo partition, List<Integer> targetReplicas) {
+        PartitionChange change = new PartitionChange(partition);
+        applyTargets(change, targetReplicas);
+        partitions.writeChange(partitionId, change);
     }
 
     /** Drops only the slots of which no member was ever admitted. */
@@ -89,7 +83,7 @@ public final class Reassignments {
         }
         targetReplicas.stream().filter(id -> !replicas.contains(id)).forEach(replicas::add);
         List<Integer> addingReplicas = new ArrayList<>(replicas);
-        addingReplicas.removeAll(getOriginalReplicas(partition));
+        addingReplicas.removeAll(partition.getOriginalReplicas());
         change.setReplicas(replicas, targetReplicas, addingReplicas);
     }
 }

@@ -21,6 +21,7 @@ import io.runflat.replication.follower.ReplicationReceivers;
 import io.runflat.replication.leader.Leader;
 import io.runflat.replication.leader.ProposalBatcher;
 import io.runflat.replication.leader.ReplicationSenders;
+import io.runflat.replication.load.TrafficCounter;
 import io.runflat.replication.remote.TieredLeader;
 import io.runflat.replication.remote.TieredSegments;
 import io.runflat.replication.repair.PeerReadCache;
@@ -63,6 +64,9 @@ final class Replica implements Partition, PartitionLog.Listener {
     private @Nullable Leader leader;
     private @Nullable Follower follower;
     private @Nullable TieredLeader tieredLeader;
+    /** Present together with {@link #leader}. */
+    private @Nullable TrafficCounter traffic;
+
     private final AppendTimes appendTimes = new AppendTimes();
     private boolean closed;
 
@@ -107,6 +111,11 @@ final class Replica implements Partition, PartitionLog.Listener {
     @Nullable
     Leader findLeader() {
         return leader;
+    }
+
+    @Nullable
+    TrafficCounter findTraffic() {
+        return traffic;
     }
 
     void pollLogStart() {
@@ -208,6 +217,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         int leaderId = state.getInfo().leader();
         if (leaderId == state.getShard().getBrokerId()) {
             leader = new Leader(state, proposals, senders);
+            traffic = new TrafficCounter(state.getShard().getLoop().getClock().getMonotonicMs());
             getAdmission().onElected(leader);
             startTieredLeader();
         } else if (leaderId != PartitionInfo.NO_BROKER) {
@@ -230,6 +240,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         state.failBarrierWaiters();
         Leader previousLeader = leader;
         leader = null;
+        traffic = null;
         if (previousLeader != null) {
             previousLeader.resign();
             getAdmission().onLeaderResigned();
@@ -471,6 +482,9 @@ final class Replica implements Partition, PartitionLog.Listener {
     @Override
     public void append(AppendRequest request, AppendCallback callback) {
         appendTimes.recordAppend(this, state.getShard().getLoop().getClock().getMonotonicNanos());
+        if (traffic != null) {
+            traffic.recordBatch(request.getLength());
+        }
         getAdmission().submitBatch(request, callback);
     }
 
@@ -496,6 +510,9 @@ final class Replica implements Partition, PartitionLog.Listener {
         long endOffset = stale != null ? stale.startOffset() : log.getCommittedOffset();
         if (offset >= endOffset) {
             return ReadStatus.OK;
+        }
+        if (traffic != null) {
+            traffic.recordRead();
         }
         return reader.read(offset, endOffset, maxBytes, allowOversizedBatch, sink);
     }

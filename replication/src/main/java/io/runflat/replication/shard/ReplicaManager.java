@@ -14,6 +14,7 @@ import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
 import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.replication.compaction.ShardCompactor;
+import io.runflat.replication.load.LoadReporter;
 import io.runflat.replication.state.CatchUpThrottle;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.status.BackfillProgress;
@@ -117,6 +118,10 @@ public final class ReplicaManager implements Shards, MetadataListener {
 
     public TransactionRouter getTransactionRouter() {
         return transactionRouter;
+    }
+
+    public List<? extends LoadReporter.Source> getLoadSources() {
+        return shards;
     }
 
     /** See {@link CommitStallMonitor}. Thread-safe. */

@@ -25,6 +25,8 @@ import io.runflat.replication.leader.Leader;
 import io.runflat.replication.leader.ProposalBatcher;
 import io.runflat.replication.leader.ReplicationSender;
 import io.runflat.replication.leader.ReplicationSenders;
+import io.runflat.replication.load.LoadReporter;
+import io.runflat.replication.load.LoadSample;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.ForwardingMessages;
 import io.runflat.replication.protocol.LookupRequest;
@@ -60,7 +62,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the replicas of one event loop in line with the cluster image. */
-final class ReplicaShard implements Shard {
+final class ReplicaShard implements Shard, LoadReporter.Source {
     /** How many replicas are opened, or logs deleted, in one turn of the loop. */
     private static final int SLICE_REPLICA_COUNT = 64;
 
@@ -365,6 +367,11 @@ final class ReplicaShard implements Shard {
     private @Nullable PartitionLog findLog(PartitionId partitionId) {
         ReplicaState state = findState(partitionId);
         return state == null ? null : state.getLog();
+    }
+
+    @Override
+    public void sampleReplicas(LoadSample sample) {
+        replicas.values().forEach(replica -> sample.addReplica(replica.getState(), replica.findTraffic()));
     }
 
     @Override

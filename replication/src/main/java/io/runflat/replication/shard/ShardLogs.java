@@ -6,6 +6,7 @@ import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
 import io.runflat.metadata.TopicInfo;
@@ -49,7 +50,7 @@ final class ShardLogs {
                 .or(() -> directories.stream()
                         .filter(candidate -> candidate.getId().equals(recordedId))
                         .findFirst())
-                .or(() -> isRegistered(recordedId) ? Optional.empty() : chooseDirectory())
+                .or(() -> isRegistered(recordedId) ? Optional.empty() : chooseDirectory(partitionId))
                 .orElse(null);
         if (directory == null) {
             LOG.warn(
@@ -207,13 +208,17 @@ final class ShardLogs {
     }
 
     /**
-     * Selects the healthiest directory, as the controller assumes, then one with spare space, as a drain or rebalance
-     * assumes, and then the one with the fewest logs, so a replaced disk gets about as many as it had.
+     * Selects the healthiest directory, as the controller assumes, then the one in which it has reserved space, then
+     * one with spare space, and then the one with the fewest logs, so a replaced disk gets about as many as it had.
      */
-    private Optional<DataDirectory> chooseDirectory() {
+    private Optional<DataDirectory> chooseDirectory(PartitionId partitionId) {
+        MetadataRecord.DirectoryTarget target =
+                shard.getImage().placements().findDirectoryTarget(partitionId, shard.getBrokerId());
+        DirectoryId targetId = target == null ? DirectoryId.NONE : target.directoryId();
         return directories.stream()
                 .filter(directory -> directory.getHealth() != DirectoryHealth.FAILED)
                 .min(Comparator.comparing(DataDirectory::getHealth)
+                        .thenComparing(directory -> !directory.getId().equals(targetId))
                         .thenComparing(directory -> !directory.hasSpareSpace())
                         .thenComparingInt(directory ->
                                 directory.getLogStore(shardIndex).getLogs().size()));

@@ -2,6 +2,7 @@ package io.runflat.server.config;
 
 import io.runflat.common.Endpoint;
 import io.runflat.controller.ControllerConfig;
+import io.runflat.controller.balance.BalancerConfig;
 import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.TransactionConfig;
@@ -117,6 +118,10 @@ public final class NodeConfig {
                                 values.getValue(Settings.SUBSTITUTE_ENABLE),
                                 values.getValue(Settings.SUBSTITUTE_RETURN_DELAY_MS),
                                 values.getValue(Settings.SUBSTITUTE_GRACE_PERIOD_MS)))
+                .withBalancer(new BalancerConfig(
+                        values.getValue(Settings.BALANCER_MODE),
+                        values.getValue(Settings.BALANCER_INTERVAL_MS),
+                        BalancerConfig.DEFAULT.minBrokerLoad()))
                 .withAcceptedLoss(
                         values.getValue(Settings.ACCEPTED_METADATA_LOSS_VERSION),
                         values.findValue(Settings.ACCEPTED_METADATA_LOSS_BROKER_IDS)

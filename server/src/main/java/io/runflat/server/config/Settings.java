@@ -9,9 +9,11 @@ import static java.lang.Integer.MAX_VALUE;
 
 import io.runflat.common.Endpoint;
 import io.runflat.controller.ControllerConfig;
+import io.runflat.controller.balance.BalancerConfig;
 import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.controller.validation.TopicValidation;
 import io.runflat.groups.model.GroupConfig;
+import io.runflat.metadata.BalancerMode;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicSetting;
 import io.runflat.storage.StorageConfig;
@@ -332,6 +334,18 @@ final class Settings {
             ValueFormat.BOOLEAN,
             true,
             "Whether leadership returns to the preferred replicas automatically.");
+    static final Setting<BalancerMode> BALANCER_MODE = define(
+            "balancer.mode",
+            CONTROLLER,
+            ValueFormat.createChoice(List.of(BalancerMode.values()), ""),
+            BalancerConfig.DEFAULT.mode(),
+            "What moves without a request: nothing, the leaders of busy brokers, or replicas too.");
+    static final Setting<Integer> BALANCER_INTERVAL_MS = define(
+            "balancer.interval.ms",
+            CONTROLLER,
+            createIntRange(200, 600_000),
+            BalancerConfig.DEFAULT.intervalMs(),
+            "The time between load reports and between plans. Load is a mean over 30 intervals.");
     static final Setting<Boolean> SUBSTITUTE_ENABLE = define(
             "substitute.enable",
             CONTROLLER,

@@ -7,6 +7,7 @@ import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.lifecycle.MetadataListener;
 import io.runflat.replication.Shards;
 import io.runflat.replication.compaction.CompactionWorker;
+import io.runflat.replication.load.LoadReporter;
 import io.runflat.replication.remote.RemoteStoreManager;
 import io.runflat.replication.shard.ReplicaManager;
 import io.runflat.replication.status.BackfillProgress;
@@ -71,6 +72,12 @@ public final class BrokerNode {
                     controllerChannel));
         }
         metadataListeners.add(replicaManager);
+        metadataListeners.add(new LoadReporter(
+                config.identity().brokerId(),
+                environment.controlLoop(),
+                replicaManager.getLoadSources(),
+                directories,
+                controllerChannel));
         groupCoordinators = GroupCoordinators.start(
                 config.identity().brokerId(),
                 config.groups(),

@@ -7,6 +7,7 @@ import io.runflat.controller.Controller;
 import io.runflat.controller.ControllerConfig;
 import io.runflat.transport.Transport;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -21,12 +22,13 @@ public final class ControllerNode {
     public ControllerNode(
             ControllerConfig config,
             EventLoop loop,
+            Executor plannerExecutor,
             Transport transport,
             MetadataLog log,
             RandomGenerator random,
             Consumer<String> fatalErrorHandler) {
         this.loop = loop;
-        controller = new Controller(config, loop, transport, log, random, fatalErrorHandler);
+        controller = new Controller(config, loop, plannerExecutor, transport, log, random, fatalErrorHandler);
     }
 
     /** Completes when this member takes part in a Raft term and has the committed metadata of a formed cluster. */

@@ -7,6 +7,7 @@ import io.runflat.controller.raft.RatisMetadataLog;
 import io.runflat.server.config.NodeConfig;
 import io.runflat.server.node.ControllerNode;
 import io.runflat.transport.netty.NettyEventLoop;
+import io.runflat.transport.netty.ThreadEventLoop;
 import io.runflat.transport.netty.UnidentifiedConnections;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,6 +51,7 @@ final class ControllerProcess extends NodeProcess {
         node = new ControllerNode(
                 controllerConfig,
                 controllerLoop,
+                ThreadEventLoop.start("balance-planner"),
                 transport,
                 monitor.map(metrics -> metrics.decorateLog(log)).orElse(log),
                 new SecureRandom(),

@@ -2,6 +2,7 @@ package io.runflat.simulator.cluster;
 
 import io.runflat.common.EventLoop;
 import io.runflat.controller.ControllerConfig;
+import io.runflat.controller.balance.BalancerConfig;
 import io.runflat.server.node.ControllerNode;
 import io.runflat.testkit.SimulatedProcess;
 import io.runflat.transport.Transport;
@@ -27,6 +28,7 @@ public final class SimulatedController extends SimulatedMachine {
                 ControllerConfig.DEFAULT_LEADER_REBALANCE_INTERVAL_MS,
                 cluster.getConfig().witnessIntervalMs(),
                 cluster.getConfig().substitutes(),
+                BalancerConfig.DEFAULT,
                 ControllerConfig.DEFAULT_HEAP_BYTES,
                 cluster.getAcceptedLossVersion(),
                 cluster.getBrokers().stream().map(SimulatedBroker::getNodeId).toList());
@@ -34,6 +36,7 @@ public final class SimulatedController extends SimulatedMachine {
         new ControllerNode(
                         config,
                         loop,
+                        createLoop("planner"),
                         transport,
                         cluster.getQuorum().createMember(this, loop),
                         scheduler.createRandom(),

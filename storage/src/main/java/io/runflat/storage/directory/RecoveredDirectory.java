@@ -357,6 +357,11 @@ final class RecoveredDirectory implements DataDirectory {
     }
 
     @Override
+    public long getSpareBytes() {
+        return context.status().getSpareBytes();
+    }
+
+    @Override
     public boolean hasSpareSpace() {
         return context.status().hasSpareSpace();
     }

@@ -87,6 +87,10 @@ public final class DirectoryIoStatus {
         return spareBytes.get() >= 0;
     }
 
+    public long getSpareBytes() {
+        return spareBytes.get();
+    }
+
     public void setSpareBytes(long sizeBytes) {
         spareBytes.set(sizeBytes);
     }

@@ -127,6 +127,11 @@ final class WalBackedLog implements PartitionLog {
     }
 
     @Override
+    public long getStoredBytes() {
+        return state.getSizeBytes() - state.extents.getHeldBytes() + state.extents.getStoredBytes();
+    }
+
+    @Override
     public EpochHistory getEpochHistory() {
         return state.epochs;
     }

@@ -39,11 +39,13 @@ public final class ClusterTimeline {
         totalErrorCount = currentErrorCount;
     }
 
-    /** Returns whether every partition has its initial leader and all replicas in sync. */
+    /** Returns whether every partition has its initial or its preferred leader, and all replicas in sync. */
     public boolean isRestored() {
         return listChanges(
                         initialAssignments,
-                        (current, initial) -> current.leaderId() != initial.leaderId()
+                        (current, initial) -> (current.leaderId() != initial.leaderId()
+                                        && current.leaderId()
+                                                != current.replicaIds().getFirst())
                                 || !current.isrIds().containsAll(current.replicaIds()))
                 .isEmpty();
     }
