@@ -49,13 +49,15 @@ class FollowerFetchIT {
                 consumeValues(consumer);
                 produceValues(clients);
                 consumeValues(consumer);
-                assertThat(getReceivedBytes(consumer, FOLLOWER_ID)).isGreaterThan(2 * VALUE_COUNT * VALUE_LENGTH);
-                assertThat(getReceivedBytes(consumer, LEADER_ID)).isLessThan(VALUE_COUNT * VALUE_LENGTH / 4.0);
+                assertThat(JavaClients.getReceivedBytes(consumer, FOLLOWER_ID))
+                        .isGreaterThan(2 * VALUE_COUNT * VALUE_LENGTH);
+                assertThat(JavaClients.getReceivedBytes(consumer, LEADER_ID))
+                        .isLessThan(VALUE_COUNT * VALUE_LENGTH / 4.0);
 
                 cluster.killNode(FOLLOWER_ID);
                 produceValues(clients);
                 consumeValues(consumer);
-                assertThat(getReceivedBytes(consumer, LEADER_ID)).isGreaterThan(VALUE_COUNT * VALUE_LENGTH);
+                assertThat(JavaClients.getReceivedBytes(consumer, LEADER_ID)).isGreaterThan(VALUE_COUNT * VALUE_LENGTH);
             }
         }
     }
@@ -74,14 +76,5 @@ class FollowerFetchIT {
             return consumedValues.size() >= producedValues.size();
         });
         assertThat(consumedValues).isEqualTo(producedValues);
-    }
-
-    private static double getReceivedBytes(KafkaConsumer<String, String> consumer, int brokerId) {
-        return consumer.metrics().entrySet().stream()
-                .filter(metric -> metric.getKey().name().equals("incoming-byte-total"))
-                .filter(metric ->
-                        ("node-" + brokerId).equals(metric.getKey().tags().get("node-id")))
-                .mapToDouble(metric -> (Double) metric.getValue().metricValue())
-                .sum();
     }
 }

@@ -125,4 +125,13 @@ record JavaClients(String bootstrapServers) {
         result.put("bootstrap.servers", bootstrapServers);
         return result;
     }
+
+    static double getReceivedBytes(KafkaConsumer<String, String> consumer, int brokerId) {
+        return consumer.metrics().entrySet().stream()
+                .filter(metric -> metric.getKey().name().equals("incoming-byte-total"))
+                .filter(metric ->
+                        ("node-" + brokerId).equals(metric.getKey().tags().get("node-id")))
+                .mapToDouble(metric -> (Double) metric.getValue().metricValue())
+                .sum();
+    }
 }

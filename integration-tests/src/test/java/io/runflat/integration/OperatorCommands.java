@@ -2,6 +2,8 @@ package io.runflat.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import io.runflat.local.cluster.LocalCluster;
@@ -56,5 +58,20 @@ record OperatorCommands(Path directory, Path configFile) {
 
     static JsonObject parseJson(String text) {
         return JsonParser.parseString(text).getAsJsonObject();
+    }
+
+    /** Waits until each partition that has substitutes has three ISR members, all of them running. */
+    void waitUntilSubstitutedIsrsAreFull(LocalCluster cluster) throws IOException {
+        waitForStatus(status -> {
+            JsonArray partitions = status.getAsJsonArray("substitutedPartitions");
+            return !partitions.isEmpty()
+                    && partitions.asList().stream().allMatch(partition -> countRunningMembers(cluster, partition) == 3);
+        });
+    }
+
+    private static long countRunningMembers(LocalCluster cluster, JsonElement partition) {
+        return partition.getAsJsonObject().getAsJsonArray("isr").asList().stream()
+                .filter(brokerId -> cluster.isRunning(brokerId.getAsInt()))
+                .count();
     }
 }

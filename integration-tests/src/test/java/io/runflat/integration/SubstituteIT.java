@@ -2,8 +2,6 @@ package io.runflat.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.gson.JsonArray;
-import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import io.runflat.bench.fault.FaultScenario;
 import io.runflat.bench.operations.ExternalClient;
@@ -57,7 +55,7 @@ class SubstituteIT {
         startCluster(createOptions());
         createTopicWithHistory();
         cluster.killNode(3);
-        waitUntilIsrsAreFull();
+        commands.waitUntilSubstitutedIsrsAreFull(cluster);
         commands.waitForStatus(status -> !status.getAsJsonArray("substitutedPartitions")
                 .get(0)
                 .getAsJsonObject()
@@ -109,7 +107,7 @@ class SubstituteIT {
         clients.consumeValues(TOPIC, "group", 1);
         for (int brokerId : List.of(3, 2)) {
             cluster.killNode(brokerId);
-            waitUntilIsrsAreFull();
+            commands.waitUntilSubstitutedIsrsAreFull(cluster);
         }
         cluster.killNode(1);
 
@@ -226,21 +224,6 @@ class SubstituteIT {
                     .partitions()
                     .getFirst();
         }
-    }
-
-    /** Waits until each partition that has substitutes has three ISR members, all of them running. */
-    private void waitUntilIsrsAreFull() throws IOException {
-        commands.waitForStatus(status -> {
-            JsonArray partitions = status.getAsJsonArray("substitutedPartitions");
-            return !partitions.isEmpty()
-                    && partitions.asList().stream().allMatch(partition -> countRunningMembers(partition) == 3);
-        });
-    }
-
-    private long countRunningMembers(JsonElement partition) {
-        return partition.getAsJsonObject().getAsJsonArray("isr").asList().stream()
-                .filter(brokerId -> cluster.isRunning(brokerId.getAsInt()))
-                .count();
     }
 
     private void waitUntilSubstitutesAreReleased() throws IOException {
