@@ -51,6 +51,7 @@ import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.quota.ClientQuotaFilter;
@@ -171,6 +172,30 @@ class SecurityIT {
                         .isInstanceOf(SaslAuthenticationException.class)
                         .hasMessage("Authentication failed: invalid user name or password");
             }
+        }
+    }
+
+    @Test
+    void transactionalIdNeedsItsOwnAcl() throws Exception {
+        createUserAndTopic("billing", AclOperation.WRITE);
+        Map<String, Object> settings = new HashMap<>(secure.createSaslSettings("PLAIN", "billing", PASSWORD));
+        settings.put("transactional.id", "billing-1");
+        try (KafkaProducer<String, String> producer = createProducer(settings)) {
+            assertThatThrownBy(producer::initTransactions).isInstanceOf(TransactionalIdAuthorizationException.class);
+        }
+        admin.createAcls(List.of(new AclBinding(
+                        new ResourcePattern(ResourceType.TRANSACTIONAL_ID, "billing-", PatternType.PREFIXED),
+                        new AccessControlEntry("User:billing", "*", AclOperation.WRITE, AclPermissionType.ALLOW))))
+                .all()
+                .get();
+        try (KafkaProducer<String, String> producer = createProducer(settings)) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            assertThat(producer.send(new ProducerRecord<>("billing", "value"))
+                            .get()
+                            .hasOffset())
+                    .isTrue();
+            producer.commitTransaction();
         }
     }
 

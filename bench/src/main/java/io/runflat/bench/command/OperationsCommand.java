@@ -14,7 +14,7 @@ import picocli.CommandLine.Mixin;
         sortOptions = false,
         abbreviateSynopsis = true,
         description =
-                "Time codecs, record sizes, TLS, offset commits, rebalances and Metadata on Runflat and Apache Kafka alternately.")
+                "Time codecs, record sizes, TLS, offset commits, rebalances, Metadata and transactions on Runflat and Apache Kafka alternately.")
 final class OperationsCommand extends ConsoleCommand {
     @Mixin
     OperationOptions options = new OperationOptions();

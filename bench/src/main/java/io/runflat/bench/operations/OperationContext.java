@@ -75,6 +75,21 @@ final class OperationContext implements AutoCloseable {
         timings.accept(phase, new Timing(elapsed, sumBrokerCpu().minus(startCpu)));
     }
 
+    /** Reports a latency in place of a phase's time, without a CPU time. */
+    void reportDuration(String name, Duration duration) {
+        timings.accept(name, new Timing(duration, Duration.ZERO));
+    }
+
+    LocalCluster getCluster() {
+        return cluster;
+    }
+
+    int findTransactionCoordinator(String transactionalId) {
+        return waitForResult(
+                        admin.describeTransactions(List.of(transactionalId)).description(transactionalId))
+                .coordinatorId();
+    }
+
     /** Creates a topic with three replicas, and returns its partitions once their leaders answer. */
     List<TopicPartition> createTopic(String topic, int partitionCount) {
         topicNames.add(topic);

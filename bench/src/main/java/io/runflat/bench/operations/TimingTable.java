@@ -36,7 +36,7 @@ final class TimingTable {
                 double[] seconds = sortSeconds(timings, Timing::elapsed);
                 text.append(String.format(
                         Locale.ROOT,
-                        " %.2f (%.2f-%.2f) |",
+                        " %.3f (%.3f-%.3f) |",
                         getMedian(seconds),
                         seconds[0],
                         seconds[seconds.length - 1]));

@@ -17,8 +17,8 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.MessageUtil;
 
 /**
- * Sends arbitrary group requests to a live coordinator. The selector chooses the API and its version. Each request that
- * decodes must get a response that its version can encode, and no exception may reach an event loop.
+ * Sends arbitrary group and transaction requests to a live coordinator. The selector chooses the API and its version.
+ * Each request that decodes must get a response that its version can encode, and no exception may reach an event loop.
  */
 class GroupApisFuzzTest extends FuzzTest {
     private record Api(ApiKeys key, short version) {}
@@ -34,7 +34,14 @@ class GroupApisFuzzTest extends FuzzTest {
                     ApiKeys.LEAVE_GROUP,
                     ApiKeys.DESCRIBE_GROUPS,
                     ApiKeys.LIST_GROUPS,
-                    ApiKeys.DELETE_GROUPS)
+                    ApiKeys.DELETE_GROUPS,
+                    ApiKeys.INIT_PRODUCER_ID,
+                    ApiKeys.ADD_PARTITIONS_TO_TXN,
+                    ApiKeys.ADD_OFFSETS_TO_TXN,
+                    ApiKeys.TXN_OFFSET_COMMIT,
+                    ApiKeys.END_TXN,
+                    ApiKeys.DESCRIBE_TRANSACTIONS,
+                    ApiKeys.LIST_TRANSACTIONS)
             .flatMap(key -> WireClient.listVersions(key).map(version -> new Api(key, version.shortValue())))
             .toList();
 

@@ -4,12 +4,14 @@ import io.runflat.common.EventLoop;
 import io.runflat.control.protocol.ArrivalInterval;
 import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.groups.GroupCluster;
+import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.MetadataBarrier;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.connection.ConnectionIdleTime;
 import io.runflat.kafka.protocol.ClientSoftware;
+import io.runflat.kafka.transaction.TransactionApis;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -18,6 +20,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.MessageUtil;
@@ -48,11 +52,22 @@ final class WireClient {
         this.idleTime = new ConnectionIdleTime(getMonotonicNanos());
         this.registry = new ApiRegistry(new MetadataBarrier(cluster.getShards(brokerId)));
         new GroupApis(cluster.getBroker(brokerId), cluster.getShards(brokerId)).registerHandlers(registry);
+        // The transactional variant needs the API of idempotent producers.
+        registry.registerApi(
+                ApiKeys.INIT_PRODUCER_ID,
+                0,
+                5,
+                InitProducerIdRequestData.class,
+                AccessRule.checkInHandler(),
+                (_, context) -> context.sendResponse(new InitProducerIdResponseData()));
+        new TransactionApis(cluster.getBroker(brokerId).getTransactions(), cluster.getShards(brokerId))
+                .registerHandlers(registry);
     }
 
-    /** The versions of {@code key} that Kafka serves. */
+    /** The versions of {@code key} that Kafka serves to clients. */
     static Stream<Integer> listVersions(ApiKeys key) {
-        return IntStream.rangeClosed(key.oldestVersion(), key.latestVersion()).boxed();
+        int maxVersion = key == ApiKeys.ADD_PARTITIONS_TO_TXN ? 3 : key.latestVersion(false);
+        return IntStream.rangeClosed(key.oldestVersion(), maxVersion).boxed();
     }
 
     <R extends ApiMessage> R sendRequest(ApiMessage request, int version, Class<R> responseType) {
