@@ -66,6 +66,7 @@ final class ChunkCache {
     /** That of the last head. Heads with equal markers read equal batches; after a rollback, others may not. */
     private @Nullable EpochMarker marker;
 
+    private ObjectReader.@Nullable Location lastLocation;
     private @Nullable ScheduledTask expiryTask;
     private long nextOffset = -1;
     private long readAheadBytes;
@@ -204,14 +205,16 @@ final class ChunkCache {
 
     private void startLoad(RemoteHead head, long offset, boolean isReadAhead) {
         Entry placeholder = addEntry(new OffsetRange(offset, offset + 1), null);
-        reader.locateOffset(
+        reader.locateNextOffset(
                 head.entry(),
+                lastLocation,
                 offset,
                 location -> {
                     if (!isCurrent(placeholder)) {
                         return;
                     }
                     removeEntry(placeholder);
+                    lastLocation = location;
                     if (loadChunks(location, offset, isReadAhead && !placeholder.isRequested)) {
                         prefetchFooters(location);
                         readAhead(head, isReadAhead ? nextOffset : offset);
@@ -371,10 +374,12 @@ final class ChunkCache {
             reader.storage.readingLogCount.decrementAndGet();
             expiryTask.cancel();
             expiryTask = null;
+            lastLocation = null;
         }
     }
 
     void clearEntries() {
+        lastLocation = null;
         if (entries.values().stream().anyMatch(entry -> entry.status == ReadStatus.PENDING)) {
             reader.loop.execute(readListener);
         }

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads and verifies the footers and chunks of one partition's objects. Owned by the shard's event loop, on which the
@@ -47,6 +48,31 @@ final class ObjectReader {
         followEntry(head, List.of(), offset, onFound, onFailure);
     }
 
+    /**
+     * Like {@link #locateOffset}, but continues from {@code previous} if {@code offset} is in that object or in one
+     * that follows it in its group. A sequential reader then needs no footer twice, however many readers share the
+     * cache.
+     */
+    void locateNextOffset(
+            ManifestEntry head,
+            @Nullable Location previous,
+            long offset,
+            Consumer<Location> onFound,
+            Consumer<ObjectStoreException> onFailure) {
+        if (previous != null && offset >= previous.entry().key().baseOffset()) {
+            if (offset < previous.entry().validEndOffset()) {
+                loop.execute(() -> onFound.accept(previous));
+                return;
+            }
+            List<Footer.Link> links = previous.followingLinks();
+            if (!links.isEmpty() && offset < links.getFirst().entry().validEndOffset()) {
+                followEntry(links.getFirst().entry(), links.subList(1, links.size()), offset, onFound, onFailure);
+                return;
+            }
+        }
+        locateOffset(head, offset, onFound, onFailure);
+    }
+
     private void followEntry(
             ManifestEntry entry,
             List<Footer.Link> followingLinks,
@@ -66,7 +92,7 @@ final class ObjectReader {
                         if (linked.validEndOffset() > offset) {
                             followEntry(
                                     linked.withValidEnd(Math.min(linked.validEndOffset(), entry.validEndOffset())),
-                                    links.subList(index + 1, links.size()),
+                                    limitLinks(links.subList(index + 1, links.size()), entry.validEndOffset()),
                                     offset,
                                     onFound,
                                     onFailure);
@@ -77,6 +103,12 @@ final class ObjectReader {
                             ObjectStoreException.Reason.NOT_FOUND, "The manifest starts above offset " + offset));
                 },
                 onFailure);
+    }
+
+    private static List<Footer.Link> limitLinks(List<Footer.Link> links, long endOffset) {
+        return links.stream()
+                .filter(link -> link.entry().validEndOffset() <= endOffset)
+                .toList();
     }
 
     void loadFooter(ManifestEntry entry, Consumer<Footer> onLoaded, Consumer<ObjectStoreException> onFailure) {
