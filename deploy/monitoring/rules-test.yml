@@ -348,6 +348,38 @@ tests:
         eval_time: 30m
         exp_samples: [{labels: '{job="faulty",instance="b1",reason="no_lease",severity="warning"}', value: 1}]
 
+  - name: RunflatRemoteStoreUnavailable
+    interval: 1m
+    input_series:
+      - {series: 'runflat_remote_store_available{job="healthy",instance="b1"}', values: '1x6 0x3 1x10'}
+      - {series: 'runflat_remote_store_available{job="faulty",instance="b1"}', values: '0x20'}
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate) (ALERTS{alertname="RunflatRemoteStoreUnavailable", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{job="faulty",instance="b1",severity="warning"}', value: 1}]
+
+  - name: RunflatRemoteUploadsFallBehind
+    interval: 1m
+    input_series:
+      - {series: 'runflat_disk_usable_bytes{job="healthy",instance="b1",directory="/data"}', values: '1000000x40'}
+      - {series: 'runflat_remote_upload_backlog_bytes{job="healthy",instance="b1"}', values: '0+600x40'}
+      - {series: 'runflat_disk_usable_bytes{job="faulty",instance="b1",directory="/data"}', values: '1000000x40'}
+      - {series: 'runflat_remote_upload_backlog_bytes{job="faulty",instance="b1"}', values: '0+6000x40'}
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate) (ALERTS{alertname="RunflatRemoteUploadsFallBehind", alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{job="faulty",instance="b1",severity="critical"}', value: 1}]
+
+  - name: RunflatRemoteObjectDamaged
+    interval: 1m
+    input_series:
+      - {series: 'runflat_remote_damaged_reads_total{job="healthy",instance="b1"}', values: '2x20'}
+      - {series: 'runflat_remote_damaged_reads_total{job="faulty",instance="b1"}', values: '0x10 1x10'}
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate) (ALERTS{alertname="RunflatRemoteObjectDamaged", alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{job="faulty",instance="b1",severity="critical"}', value: 1}]
+
   - name: RunflatScrubOverdue
     interval: 1m
     input_series:

@@ -249,6 +249,30 @@ groups:
           summary: "Retention on {{ $labels.instance }} is paused for {{ $labels.reason }}, so its disks fill."
           description: "no_lease: restore its connection to an active controller. retained_logs: finish the recovery and delete retain.unassigned.logs. no_cluster_time: finish the upgrade."
 
+      - alert: RunflatRemoteStoreUnavailable
+        expr: runflat_remote_store_available == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the object store, so it uploads nothing and its disks fill."
+          description: "Its log names the cause and the remote.storage setting to check. Uploads catch up by themselves afterwards."
+
+      - alert: RunflatRemoteUploadsFallBehind
+        expr: >-
+          sum without (directory) (runflat_disk_usable_bytes) < 3 * 7200 * deriv(runflat_remote_upload_backlog_bytes[15m])
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "At three copies, the growth of the upload backlog on {{ $labels.instance }} fills its disks within 2 hours."
+          description: "Restore the object store or its bandwidth. On a full disk, tiered topics refuse writes."
+
+      - alert: RunflatRemoteObjectDamaged
+        expr: increase(runflat_remote_damaged_reads_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found a missing or corrupt object. Consumers stop at its records."
+          description: "Its log names the object. Restore it from the bucket's versions or a backup, and remove any lifecycle rule that deletes objects."
+
       # A pass is paced to take at most 6.3 days, whatever the retention.
       - alert: RunflatScrubOverdue
         expr: runflat_directory_scrub_age_seconds > 7 * 86400

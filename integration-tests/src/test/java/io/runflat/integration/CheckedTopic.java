@@ -35,9 +35,14 @@ final class CheckedTopic {
 
     CheckedTopic(JavaClients clients, String name, List<Integer> replicas)
             throws ExecutionException, InterruptedException {
+        this(clients, name, replicas, Map.of());
+    }
+
+    CheckedTopic(JavaClients clients, String name, List<Integer> replicas, Map<String, String> settings)
+            throws ExecutionException, InterruptedException {
         this.clients = clients;
         this.name = name;
-        clients.createTopic(new NewTopic(name, Map.of(0, replicas)));
+        clients.createTopic(new NewTopic(name, Map.of(0, replicas)).configs(settings));
     }
 
     /** Returns text that a broker cannot compress much, for tests that depend on stored sizes. */

@@ -5,9 +5,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A store of immutable objects. All methods are thread-safe, never block and make one attempt. Each future completes on
- * any thread within the store's timeout, and fails only with an {@link ObjectStoreException}. A write that has failed
- * may still be applied at any later time.
+ * A store of immutable objects. All methods are thread-safe and never block. Each future completes on any thread, and
+ * fails only with an {@link ObjectStoreException}. A write that has failed may still be applied at any later time.
  */
 public interface ObjectStore {
     /** The most keys of one listing or deletion. */

@@ -10,9 +10,11 @@ import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.lifecycle.BrokerIdentity;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicSetting;
+import io.runflat.objectstore.BlockingObjectStore;
 import io.runflat.replication.shard.ReplicaManager;
 import io.runflat.server.node.BrokerNodeConfig;
 import io.runflat.storage.StorageConfig;
+import io.runflat.storage.remote.RemoteConfig;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A node's validated settings, from which the configuration of each module is created. Immutable. */
 public final class NodeConfig {
@@ -38,6 +41,7 @@ public final class NodeConfig {
     private final Listeners listeners;
     private final NodeSecurity security;
     private final ConnectionBudget connectionBudget;
+    private final @Nullable BlockingObjectStore objectStore;
 
     private NodeConfig(SettingValues values, Machine machine, Consumer<String> warningHandler) {
         this.values = values;
@@ -47,6 +51,7 @@ public final class NodeConfig {
             throw values.createConflict(Settings.CONTROLLER_QUORUM_VOTERS, "two controllers have the same address");
         }
         listeners = getRole() == Role.BROKER ? validateBroker(machine) : validateController();
+        objectStore = getRole() == Role.BROKER ? RemoteStoreSettings.createStore(values) : null;
         connectionBudget = new ConnectionBudget(machine);
         values.deriveDefault(SecuritySettings.MAX_CONNECTIONS, connectionBudget.getDefaultClientCount());
         security = new NodeSecurity(values, listeners, getRole(), connectionBudget, warningHandler);
@@ -146,6 +151,14 @@ public final class NodeConfig {
                 createGroupConfig(),
                 createTopicDefaults(),
                 ReplicaManager.DEFAULT_MAX_CATCH_UP_BYTES);
+    }
+
+    public Optional<BlockingObjectStore> findObjectStore() {
+        return Optional.ofNullable(objectStore);
+    }
+
+    public RemoteConfig createRemoteConfig() {
+        return RemoteConfig.create(values.getValue(RemoteStoreSettings.MEMORY_BYTES));
     }
 
     public StorageConfig createStorageConfig(long volumeBytes) {
@@ -277,6 +290,7 @@ public final class NodeConfig {
         values.deriveDefault(Settings.QUEUED_MAX_RESPONSE_BYTES, queueBytes);
         values.deriveDefault(Settings.GROUP_MEMORY_BYTES, queueBytes);
         values.deriveDefault(Settings.TRANSACTION_MEMORY_BYTES, queueBytes);
+        values.deriveDefault(RemoteStoreSettings.MEMORY_BYTES, 2 * queueBytes);
         // The disk threads and the kernel's network processing need half of the cores. But one shard on two cores has
         // no
         // capacity for a burst; see journal/latency-budget.md.

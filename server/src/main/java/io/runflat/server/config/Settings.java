@@ -395,6 +395,7 @@ final class Settings {
                 createChoice(List.of(true), "topic deletion cannot be disabled"),
                 true,
                 "Topic deletion cannot be disabled.");
+        RemoteStoreSettings.getAllSettings().forEach(Settings::addSetting);
         SecuritySettings.getAllSettings().forEach(Settings::addSetting);
     }
 

@@ -16,6 +16,8 @@ import io.runflat.replication.status.BackfillProgress;
 import io.runflat.server.config.NodeConfig;
 import io.runflat.server.node.BrokerNode;
 import io.runflat.storage.DataDirectory;
+import io.runflat.storage.remote.RemoteStorage;
+import io.runflat.storage.remote.StoreClient;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Optional;
@@ -51,6 +53,7 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
         ClusterImage image = node.getLifecycle().getImage();
         collectBackfillMetrics(scrape);
         collectCompactionMetrics(scrape);
+        collectRemoteMetrics(scrape);
         scrape.addValue(Metric.METADATA_VERSION, image.version());
         scrape.addValue(Metric.GROUP_MEMORY_BYTES, node.getGroupCoordinators().getMemoryBytes());
         scrape.addValue(
@@ -109,6 +112,27 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
         scrape.addValue(
                 Metric.BACKFILL_REMAINING_SECONDS,
                 remainingSeconds == null ? Double.POSITIVE_INFINITY : remainingSeconds);
+    }
+
+    private void collectRemoteMetrics(Scrape scrape) {
+        RemoteStorage storage = node.findRemoteStorage();
+        if (storage == null) {
+            if (node.getLifecycle().getImage().remoteStorage().storeId() != null) {
+                scrape.addFlag(Metric.REMOTE_STORE_AVAILABLE, false);
+            }
+            return;
+        }
+        StoreClient client = storage.getClient();
+        scrape.addFlag(Metric.REMOTE_STORE_AVAILABLE, client.isAvailable());
+        scrape.addValue(Metric.REMOTE_UPLOAD_BACKLOG_BYTES, node.getUploadBacklogBytes());
+        for (StoreClient.Operation operation : StoreClient.Operation.values()) {
+            scrape.addValue(Metric.REMOTE_REQUESTS_TOTAL, client.getRequestCount(operation), operation);
+            scrape.addValue(Metric.REMOTE_FAILED_REQUESTS_TOTAL, client.getFailureCount(operation), operation);
+            scrape.addValue(Metric.REMOTE_TRANSFERRED_BYTES_TOTAL, client.getByteCount(operation), operation);
+        }
+        scrape.addValue(Metric.REMOTE_DAMAGED_READS_TOTAL, client.getDamageCount());
+        scrape.addValue(Metric.REMOTE_MEMORY_BYTES, storage.getReadMemoryBytes(), "reads");
+        scrape.addValue(Metric.REMOTE_MEMORY_BYTES, storage.getUploadMemoryBytes(), "uploads");
     }
 
     private void collectCompactionMetrics(Scrape scrape) {

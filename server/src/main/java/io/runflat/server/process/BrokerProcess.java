@@ -11,6 +11,8 @@ import io.runflat.kafka.group.GroupApis;
 import io.runflat.kafka.record.BatchFilter;
 import io.runflat.kafka.security.ConnectionCounter;
 import io.runflat.kafka.transaction.TransactionApis;
+import io.runflat.objectstore.BlockingObjectStore;
+import io.runflat.objectstore.PooledObjectStore;
 import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.server.config.NodeConfig;
 import io.runflat.server.node.BrokerEnvironment;
@@ -19,6 +21,7 @@ import io.runflat.server.node.BrokerNodeConfig;
 import io.runflat.storage.IoLoops;
 import io.runflat.storage.StorageConfig;
 import io.runflat.storage.memory.PageAllocator;
+import io.runflat.storage.remote.RemoteStorage;
 import io.runflat.transport.netty.FatalErrors;
 import io.runflat.transport.netty.NettyEventLoop;
 import io.runflat.transport.netty.ThreadEventLoop;
@@ -158,7 +161,7 @@ final class BrokerProcess extends NodeProcess {
                 IntStream.range(0, config.getDirectories().size())
                         .mapToObj(this::createDisk)
                         .toList(),
-                /* remoteStorage= */ null,
+                config.findObjectStore().map(this::createRemoteStorage).orElse(null),
                 transport,
                 new SplittableRandom(),
                 logAllocator,
@@ -172,6 +175,17 @@ final class BrokerProcess extends NodeProcess {
             }
             throw e;
         }
+    }
+
+    /** Two leaders must not draw equal object IDs, so their source is secure. */
+    private RemoteStorage createRemoteStorage(BlockingObjectStore store) {
+        return new RemoteStorage(
+                new PooledObjectStore(store),
+                config.createRemoteConfig(),
+                PooledObjectStore.createThreadPool("remote-codec-", Math.ceilDiv(shardLoops.size(), 2)),
+                ByteBufAllocator.DEFAULT,
+                Clock.SYSTEM,
+                new SecureRandom());
     }
 
     private BrokerEnvironment.Disk createDisk(int index) {

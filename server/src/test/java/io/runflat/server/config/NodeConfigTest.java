@@ -18,6 +18,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.SetSystemProperty;
 
 class NodeConfigTest {
     private static final long GIB = 1L << 30;
@@ -195,5 +196,26 @@ class NodeConfigTest {
             entries.put(keyAndValue[0], keyAndValue[1]);
         }
         return NodeConfig.parseEntries(entries, new Machine(2, 8 * GIB, 4_096), warnings::add);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "remote.storage.url=bucket | expected s3://BUCKET",
+                "remote.storage.url=s3://bucket/../other | expected s3://BUCKET",
+                "remote.storage.url=s3://bucket | Missing remote.storage.endpoint",
+                "remote.storage.url=s3://bucket;remote.storage.endpoint=127.0.0.1:9 | expected https://HOST",
+                "remote.storage.url=s3://bucket;remote.storage.endpoint=http://127.0.0.1:9 | Missing remote.storage.credentials.file",
+                "remote.storage.url=s3://bucket;remote.storage.endpoint=http://127.0.0.1:9;remote.storage.credentials.file=/no/file | Cannot read remote.storage.credentials.file",
+                "remote.storage.endpoint=http://127.0.0.1:9 | it needs remote.storage.url",
+                "log.dirs=/a;remote.storage.url=file:///a/objects | must not be inside log.dirs",
+                "remote.storage.ulr=s3://bucket | did you mean remote.storage.url"
+            })
+    @SetSystemProperty(key = "runflat.unfinished.tiered.storage", value = "true")
+    void rejectsAnIncompleteObjectStore(String overrides, String expectedMessage) {
+        assertThatThrownBy(() -> parseConfig(overrides))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContaining(expectedMessage);
     }
 }
