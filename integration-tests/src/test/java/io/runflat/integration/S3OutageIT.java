@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class S3OutageIT {
     private static final String TOPIC_NAME = "tiered";
-    private static final int VALUE_COUNT = 300;
+    private static final int VALUE_COUNT = TieredCluster.UNCACHED_VALUE_COUNT;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;

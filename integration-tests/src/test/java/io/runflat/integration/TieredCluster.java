@@ -21,10 +21,15 @@ import org.apache.kafka.common.config.ConfigResource;
 record TieredCluster(LocalCluster nodes, JavaClients clients, Admin admin, Map<Integer, MonitoringClient> monitors)
         implements AutoCloseable {
     static final int VALUE_BYTES = 10_000;
+
+    /** So many values displace the earlier ones from a broker's memory. */
+    static final int UNCACHED_VALUE_COUNT = 1_500;
+
     static final Map<String, String> TOPIC_SETTINGS =
             Map.of("remote.storage.enable", "true", "local.retention.ms", "1000", "segment.bytes", "1048576");
 
     static TieredCluster startCluster(ClusterOptions options) {
+        options.setProperty(Node::isBroker, "storage.memory.bytes", Integer.toString(16 << 20));
         options.addJvmOption(Node::isBroker, "-Drunflat.unfinished.tiered.storage=true");
         Map<Integer, MonitoringClient> monitors = MonitoringClient.configureListeners(options, List.of(1, 2, 3));
         LocalCluster nodes = LocalCluster.startCluster(options);
@@ -56,10 +61,22 @@ record TieredCluster(LocalCluster nodes, JavaClients clients, Admin admin, Map<I
 
     /** A leader serves what a follower still holds, so only then does a read depend on the store. */
     void waitUntilNoReplicaHasRecords(String topicName) {
-        waitUntil("all replicas of " + topicName + " are evicted", () -> admin.describeLogDirs(nodes.getBrokerIds())
-                .allDescriptions().toCompletionStage().toCompletableFuture().join().values().stream()
-                .flatMap(directories -> directories.values().stream())
-                .allMatch(directory -> directory.replicaInfos().get(new TopicPartition(topicName, 0)).size() == 0));
+        waitUntil(
+                "all replicas of " + topicName + " are evicted",
+                () -> admin
+                        .describeLogDirs(nodes.getBrokerIds())
+                        .allDescriptions()
+                        .toCompletionStage()
+                        .toCompletableFuture()
+                        .join()
+                        .values()
+                        .stream()
+                        .flatMap(directories -> directories.values().stream())
+                        .allMatch(directory -> directory
+                                        .replicaInfos()
+                                        .get(new TopicPartition(topicName, 0))
+                                        .size()
+                                == 0));
     }
 
     void alterTopic(String name, Map<String, String> settings) throws ExecutionException, InterruptedException {

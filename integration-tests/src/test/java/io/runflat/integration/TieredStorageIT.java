@@ -94,9 +94,11 @@ class TieredStorageIT {
             topic.appendRandomValues(100, VALUE_BYTES);
             cluster.waitForEviction("damaged", 100L * round);
         }
+        topic.appendRandomValues(TieredCluster.UNCACHED_VALUE_COUNT, VALUE_BYTES);
+        cluster.waitForEviction("damaged", 200 + TieredCluster.UNCACHED_VALUE_COUNT);
         cluster.waitUntilNoReplicaHasRecords("damaged");
         List<Path> objects = listObjects(findTopicPrefix("damaged"));
-        Path file = objects.getLast();
+        Path file = objects.get(1);
         byte[] original = Files.readAllBytes(file);
         byte[] flipped = original.clone();
         flipped[100] ^= 1;

@@ -8,6 +8,7 @@ import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.Partition;
+import io.runflat.simulator.cluster.Scenario;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
 import io.runflat.simulator.cluster.SimulatedTier;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The assertions of {@code spec/tiering.pml}. It uses the keys in the store and the epoch histories of the leaders, and
@@ -191,6 +193,7 @@ public final class TieringChecker {
     public List<String> findDueWork() {
         ClusterImage image = cluster.getCommittedImage();
         List<String> problems = new ArrayList<>();
+        addDeletedTopics(image, problems);
         for (TopicInfo topic : image.topics().values()) {
             for (int index = 0;
                     index < topic.partitions().size() && topic.config().isTiered();
@@ -205,7 +208,30 @@ public final class TieringChecker {
         return problems;
     }
 
+    /** Lost metadata can also forget a topic, whose objects then stay. */
+    private void addDeletedTopics(ClusterImage image, List<String> problems) {
+        if (tier.getStore().hasPendingWrites()
+                || !image.remoteStorage().deletedTopicIds().isEmpty()) {
+            problems.add("writes or tombstones are pending: " + image.remoteStorage());
+        }
+        Set<String> keys = tier.getStore().getObjects().keySet();
+        for (String key : keys) {
+            String topicId = key.split("/", 4)[2];
+            if (key.contains("/data/")
+                    && image.topics().keySet().stream()
+                            .noneMatch(id -> id.toString().equals(topicId))
+                    && (cluster.getConfig().scenario() != Scenario.METADATA_LOSS
+                            || keys.stream().anyMatch(other -> other.endsWith("/deleted/" + topicId)))) {
+                problems.add("a deleted topic has " + key);
+            }
+        }
+    }
+
     private void addDueWork(TopicInfo topic, PartitionLog log, List<String> problems) {
+        tier.listObjects(log.getPartitionId()).stream()
+                .filter(object -> object.endOffset() <= log.getStartOffset())
+                .forEach(object -> problems.add(
+                        log.getPartitionId() + " starts at offset " + log.getStartOffset() + ", but has " + object));
         long localRetentionMs = topic.config().getLocalRetentionMs();
         if (localRetentionMs >= 0
                 && localRetentionMs <= RetentionChecker.MAX_RETENTION_MS
