@@ -108,13 +108,13 @@ class TransactionalPartitionTest extends ProduceFixture {
 
     @Test
     void largeAbortedTransactionTakesSeveralRequestsUnlessTheIsolationLevelChanges() {
-        for (int count = 0; count < 30; count++) {
+        for (int count = 0; count < 15; count++) {
             partition.addBatch(TestBatches.createTransactionalBatch(FIRST_ID, 100_000, 0));
         }
         addControlBatch(FIRST_ID, false);
 
         assertThat(listOffsets(fetchRecords(0, IsolationLevel.READ_COMMITTED))).isEmpty();
-        assertThat(listOffsets(fetchRecords(0, IsolationLevel.READ_COMMITTED))).containsExactly(30L);
+        assertThat(listOffsets(fetchRecords(0, IsolationLevel.READ_COMMITTED))).containsExactly(15L);
         assertThat(listOffsets(fetchRecords(0, IsolationLevel.READ_UNCOMMITTED)))
                 .startsWith(0L);
     }

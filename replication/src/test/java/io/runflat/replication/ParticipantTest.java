@@ -172,6 +172,17 @@ class ParticipantTest {
     }
 
     @Test
+    void closedLogAcknowledgesNoDecision() {
+        openTransaction(0, 1);
+        cluster.scheduler.runUntilComplete(cluster.getBroker(1).directory.close());
+
+        AtomicReference<Status> status = sendDecision(0, 1, 1, true);
+
+        cluster.waitUntil(() -> status.get() != null);
+        assertThat(status).hasValue(Status.RETRY);
+    }
+
+    @Test
     void decisionOfAReplacedCoordinatorIsRefused() {
         openTransaction(0, 1);
         cluster.coordinatorEpoch = 1;

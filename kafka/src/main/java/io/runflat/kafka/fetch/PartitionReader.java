@@ -42,7 +42,9 @@ final class PartitionReader implements BatchSink {
     /** Null unless the target's isolation level is {@code read_committed}. */
     private @Nullable TransactionHistory transactions;
 
+    /** Where the target's read ends. It is lowered once {@link #MAX_SKIPPED_BYTES} are skipped. */
     private long limitOffset;
+
     private long skippedBytes;
 
     PartitionReader(RecordBuffer buffer, RackRouter rackRouter) {
@@ -135,7 +137,10 @@ final class PartitionReader implements BatchSink {
                         RecordBatches.getEndOffset(source, next),
                         targetEpoch));
                 runIndex = next + RecordBatches.getSize(source, next);
-                skippedBytes += RecordBatches.isGap(source, next) ? 0 : runIndex - next;
+                if (!RecordBatches.isGap(source, next)) {
+                    skippedBytes += runIndex - next;
+                    limitOffset = skippedBytes < MAX_SKIPPED_BYTES ? limitOffset : partition.getReadOffset();
+                }
             }
         }
         if (runIndex < endIndex) {
@@ -191,13 +196,13 @@ final class PartitionReader implements BatchSink {
         partition.skipKnownGaps(targetEpoch);
         int partitionLimitBytes = Math.max(partition.getPosition().partitionMaxBytes(), 0);
         transactions = partition.readsCommitted() ? replica.getTransactionHistory() : null;
-        limitOffset = partition.getReadLimit(replica);
-        long skipLimitBytes = Math.max(MAX_SKIPPED_BYTES, skippedBytes + 1);
+        long endOffset = partition.getReadLimit(replica);
+        limitOffset = endOffset;
         while (partition.getReadOffset() < limitOffset) {
             int bufferBytes = buffer.getSizeBytes();
             int maxBytes = Math.min(limitBytes - bufferBytes, partitionLimitBytes - partition.getRecordBytes());
             boolean allowsOversizedBatch = allowsOversize && bufferBytes == 0;
-            if ((maxBytes < RecordBatches.HEADER_SIZE && !allowsOversizedBatch) || skippedBytes >= skipLimitBytes) {
+            if (maxBytes < RecordBatches.HEADER_SIZE && !allowsOversizedBatch) {
                 return Result.LIMITED;
             }
             long offset = partition.getReadOffset();
@@ -218,7 +223,7 @@ final class PartitionReader implements BatchSink {
                 return Result.LIMITED;
             }
         }
-        return Result.COMPLETE;
+        return limitOffset < endOffset ? Result.LIMITED : Result.COMPLETE;
     }
 
     private static Result failPartition(FetchSessionPartition partition, Errors error) {

@@ -76,6 +76,8 @@ public final class Participant {
         TransactionalProducer producer = findProducer(decision.producerId());
         boolean isApplied = producer != null
                 && (decision.number() <= producer.controlNumber() || decision.producerEpoch() < producer.epoch());
+        // An election can remove the control batch of an earlier attempt too.
+        long endOffset = replica.getLog().getEndOffset();
         if (isApplied) {
             CodeProbes.recordHit("replication.decision_repeated");
         } else if (producer != null && producer.isOpen() && producer.epoch() < decision.producerEpoch()) {
@@ -86,14 +88,15 @@ public final class Participant {
             return;
         } else {
             boolean mayBeOtherTransaction = !decision.isFirstInEpoch() && precedesForcedElection(decision.producerId());
-            appendControlBatch(
+            endOffset = appendControlBatch(
                     decision.producerId(),
                     decision.resultEpoch(),
                     decision.isCommit() && !mayBeOtherTransaction,
                     decision.number());
         }
-        // An election can remove the control batch of an earlier attempt too.
-        awaitCommit(error -> callback.accept(error == PartitionError.NONE ? APPLIED : TransactionResponse.RETRY));
+        awaitCommit(
+                endOffset,
+                error -> callback.accept(error == PartitionError.NONE ? APPLIED : TransactionResponse.RETRY));
     }
 
     /**
@@ -179,12 +182,17 @@ public final class Participant {
                 replica,
                 producer.producerId(),
                 producer.firstOffset());
-        appendControlBatch(producer.producerId(), producer.epoch(), /* isCommit= */ false, producer.controlNumber());
-        awaitCommit(_ -> {});
+        long endOffset = appendControlBatch(
+                producer.producerId(), producer.epoch(), /* isCommit= */ false, producer.controlNumber());
+        awaitCommit(endOffset, _ -> {});
     }
 
-    /** Needs no admission: it is small, and a full memory would otherwise stop the last stable offset. */
-    private void appendControlBatch(long producerId, short producerEpoch, boolean isCommit, long number) {
+    /**
+     * Returns the batch's end offset. The log end is no substitute, since a log that a shutdown or a disk failure has
+     * closed ignores the batch. It needs no admission: it is small, and a full memory would otherwise stop the last
+     * stable offset.
+     */
+    private long appendControlBatch(long producerId, short producerEpoch, boolean isCommit, long number) {
         TransactionalProducer producer = findProducer(producerId);
         ByteBuf batch = ControlBatches.writeBatch(
                 Unpooled.buffer(ControlBatches.SIZE),
@@ -194,18 +202,18 @@ public final class Participant {
                 number,
                 producer == null ? ControlBatches.NO_OFFSET : producer.firstOffset(),
                 shard.getLoop().getClock().getWallClockMs());
-        leader.appendBatch(batch, 0, ControlBatches.SIZE);
+        long offset = leader.appendBatch(batch, 0, ControlBatches.SIZE);
         if (producer != null && producer.isOpen()) {
             registrations.removeEnded(producerId, producer.epoch());
             resumeBatches.run();
         }
+        return offset + 1;
     }
 
-    /** Waits for the commit of the current log end. */
-    private void awaitCommit(Consumer<PartitionError> callback) {
+    private void awaitCommit(long endOffset, Consumer<PartitionError> callback) {
         leader.awaitCommit(new PendingAppend(
                 AppendCallback.UNKNOWN_OFFSET,
-                replica.getLog().getEndOffset(),
+                endOffset,
                 AppendCallback.NO_TIMESTAMP,
                 shard.getTimeMs() + TransactionHandler.MAX_WAIT_MS,
                 /* retryingClient= */ null,
