@@ -45,4 +45,15 @@ fencings, 240 until brokers applied them, 190 for the elections, and 210 to appl
 ## Two racks out, after the substitutes
 
 A tester, which is a model, showed that the choice above holds only for new substitutes. One that is already in the ISR stays when the leader's rack fails, so the last rack acknowledges writes alone. Emptying it lost 100 of 100 records.
-It is a known issue. A fix needs one rule on both sides: the controller removes a substitute whose rack has all ISR members, and the leader does not propose it again meanwhile.
+
+| Option | Result |
+|---|---|
+| The controller removes that substitute from the ISR, and the leader does not propose it again | The first plan, not built. With one controller per rack, no quorum is left to remove it. It would also reject writes whenever a stalled disk has left the ISR |
+| A commit needs two racks | Not built. A stall in the other rack would delay every commit, which is what the substitute is for |
+| The leader does not count it while no replica in another rack is up | Chosen (`RackRule`, `RackMonitor`). It stays in the ISR, so elections and the copies of committed records do not change |
+
+A replica is up if it is unfenced, and is an available ISR member or responds on its replication connection. A stream would not do:
+a degraded follower outside the ISR has none. Its unused connection closes after 10 s, so a longer stall rejects writes unless that slot has a substitute. Writes are still acknowledged in one rack until the failure is noticed, as they are while a follower lags.
+
+`RackFailureTest` first expected a smaller ISR, and now expects that the partition lacks writable replicas. `LastRackTest` checks the responses to producers. The simulator
+crashes a second rack, and checks that such a leader appends nothing. The models have no racks, and already let a leader omit any append.

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The partition is on brokers 1 to 3, in three racks. The rack of broker 3 fails. */
 class RackFailureTest extends SubstituteFixture {
@@ -31,15 +30,16 @@ class RackFailureTest extends SubstituteFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "commits-within-one-rack", withExceptions = AssertionError.class)
     void isrWithinTheLastRackIsTooSmallForWrites() {
         failRack();
         admitSubstitute();
+        assertThat(lacksWritableReplicas()).isFalse();
 
         List.of(4, 7, 1).forEach(cluster::crashBroker);
         runForMs(SUBSTITUTION_TIMEOUT_MS);
 
-        assertThat(getPartition().isr()).hasSizeLessThan(getPartition().minInsyncReplicas());
+        assertThat(getPartition().leader()).isEqualTo(2);
+        assertThat(lacksWritableReplicas()).isTrue();
     }
 
     @Test
@@ -153,6 +153,11 @@ class RackFailureTest extends SubstituteFixture {
 
     private static String getRack(int brokerId) {
         return "rack-" + brokerId % 3;
+    }
+
+    private boolean lacksWritableReplicas() {
+        return getPartition()
+                .lacksWritableReplicas(id -> cluster.getImage().brokers().get(id));
     }
 
     private void failRack() {

@@ -436,7 +436,7 @@ public record PartitionInfo(
             BrokerInfo broker = findBroker.apply(brokerId);
             writableCount += broker != null && broker.isWritable(getDirectoryId(brokerId)) ? 1 : 0;
         }
-        return writableCount < minInsyncReplicas;
+        return writableCount < minInsyncReplicas || RackRule.rejectsWrites(this, findBroker, _ -> true);
     }
 
     /**

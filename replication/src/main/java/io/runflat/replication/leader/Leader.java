@@ -45,6 +45,7 @@ public final class Leader implements OutboundStream.Listener {
     private final ExpiryConfirmation expiry;
     private final WalBypassPolicy bypassPolicy;
     private final Handover handover;
+    private final RackMonitor rackMonitor;
     private final HighWatermarkLease lease;
     private final long startTimeMs;
     private final Ticker.Task tickTask;
@@ -73,6 +74,7 @@ public final class Leader implements OutboundStream.Listener {
         this.expiry = new ExpiryConfirmation(replica, this::onExpiryConfirmed);
         this.isrPolicy = new IsrPolicy(replica, replicaSet, proposer, logStart);
         this.streams = new FollowerStreams(this, replica, replicaSet, senders);
+        this.rackMonitor = new RackMonitor(replica, replicaSet, senders);
         this.pendingAppends = new PendingAppends(shard);
         this.lease = new HighWatermarkLease(replica, replicaSet, this::onEarlierLeasesEnded);
         this.startTimeMs = shard.getTimeMs();
@@ -368,7 +370,7 @@ public final class Leader implements OutboundStream.Listener {
 
     /** A broker was fenced, restarted or changed its health. */
     public void onBrokersChanged() {
-        enoughReplicas = isrPolicy.hasEnoughReplicas();
+        enoughReplicas = rackMonitor.checkRacks() && isrPolicy.hasEnoughReplicas();
         tickTask.activate();
     }
 
@@ -450,7 +452,7 @@ public final class Leader implements OutboundStream.Listener {
         }
         long nowMs = shard.getTimeMs();
         boolean followersBusy = streams.checkFollowers(nowMs);
-        enoughReplicas = isrPolicy.hasEnoughReplicas();
+        enoughReplicas = rackMonitor.checkRacks() && isrPolicy.hasEnoughReplicas();
         if (!hasEnoughReplicas() && !pendingAppends.isEmpty()) {
             CodeProbes.recordHit("replication.not_enough_replicas_after_append");
             pendingAppends.failAll(
@@ -476,6 +478,7 @@ public final class Leader implements OutboundStream.Listener {
                 || completionPending
                 || isBypassing
                 || handover.needsTick()
+                || rackMonitor.needsTick()
                 || !pendingAppends.isEmpty()
                 || logStart.hasPendingChanges();
     }

@@ -42,6 +42,6 @@ public enum FaultType {
     COMMIT_RULE_CHANGE,
     /** A leader crashes while one ISR member lacks its last records, and perhaps just after the other was removed. */
     LAGGING_FAILOVER,
-    /** The brokers of one rack crash for long enough to get substitutes in the other racks. */
+    /** The brokers of one rack crash for long enough to get substitutes in the other racks. Then a second may. */
     RACK_FAILURE
 }

@@ -4,6 +4,7 @@ import io.runflat.simulator.cluster.Randomness;
 import io.runflat.testkit.SimulationScheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 
 /** Ends each fault after a random duration, and at the latest when the fault phase ends. */
@@ -32,6 +33,17 @@ final class FaultTimer {
         scheduler.scheduleMs(drawDurationMs(), () -> {
             if (pendingEnds.remove(end)) {
                 end.run();
+            }
+        });
+    }
+
+    /** Runs {@code fault} after {@code delayMs}, unless the fault phase has ended. */
+    void scheduleFault(long delayMs, Runnable fault) {
+        AtomicBoolean hasEnded = new AtomicBoolean();
+        pendingEnds.add(() -> hasEnded.set(true));
+        scheduler.scheduleMs(delayMs, () -> {
+            if (!hasEnded.get()) {
+                fault.run();
             }
         });
     }

@@ -10,7 +10,9 @@ import io.runflat.testkit.SimulatedEventLoop;
 import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.SimulatedProcess.Termination;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +24,9 @@ final class ProcessFaults {
     private static final int MAX_CLOCK_OFFSET_MS = 20 * 24 * 3_600_000;
 
     private static final int MIN_RACK_DOWNTIME_MS = 3_000;
+
+    /** The first substitutes of a failed rack have joined by then. */
+    private static final int RACK_SUBSTITUTION_MS = 4_000;
 
     private final SimulatedCluster cluster;
     private final FaultTimer timer;
@@ -39,16 +44,25 @@ final class ProcessFaults {
     }
 
     /**
-     * Without racks, or while any broker is down, it does nothing: the other racks must be able to take substitutes.
+     * Without racks, or while any broker is down, it does nothing: the other racks must be able to take substitutes. A
+     * second rack may crash after that.
      */
     void crashRack() {
         String rack = Randomness.pickElement(random, cluster.getBrokers()).findRack();
         if (rack != null && cluster.getBrokers().stream().allMatch(SimulatedBroker::isRunning)) {
-            int downtimeMs = random.nextInt(MIN_RACK_DOWNTIME_MS, 2 * MIN_RACK_DOWNTIME_MS);
-            cluster.getBrokers().stream()
-                    .filter(broker -> rack.equals(broker.findRack()))
-                    .forEach(broker -> broker.terminateProcess(Termination.CRASH, downtimeMs + timer.drawDurationMs()));
+            crashRack(rack, random.nextInt(MIN_RACK_DOWNTIME_MS, 2 * MIN_RACK_DOWNTIME_MS));
+            if (random.nextBoolean()) {
+                String secondRack =
+                        Randomness.pickElement(random, cluster.getBrokers()).findRack();
+                timer.scheduleFault(RACK_SUBSTITUTION_MS, () -> crashRack(secondRack, /* minDowntimeMs= */ 1_000));
+            }
         }
+    }
+
+    private void crashRack(@Nullable String rack, int minDowntimeMs) {
+        cluster.getBrokers().stream()
+                .filter(broker -> Objects.equals(rack, broker.findRack()))
+                .forEach(broker -> broker.terminateProcess(Termination.CRASH, minDowntimeMs + timer.drawDurationMs()));
     }
 
     void crashController() {
