@@ -83,7 +83,13 @@ class TransactionLogTest {
 
     @Test
     void abortStaysWhileAReplicaIsDown() {
-        long offset = abortWithoutThird();
+        enableCompaction(2_000);
+        cluster.commitValues(OLD_VALUE);
+        long offset = appendRecord(NEW_VALUE);
+        third.crash();
+        cluster.commitIsr(1, 2);
+        endTransaction(false);
+        cluster.scheduler.runForMs(30_000);
 
         assertThat(readBatches(first)).containsExactly(OLD_VALUE, ABORT, FILLER);
         assertThat(isAborted(first, offset)).isTrue();
@@ -92,7 +98,16 @@ class TransactionLogTest {
     /** The skip gives it an index without the abort, and no peer can supply a clean copy for a while. */
     @Test
     void replicaThatMissedThePurgeNeitherServesNorCompactsItsAbortedRecord() {
-        abortWithoutThird();
+        enableCompaction(2_000);
+        cluster.commitValues(OLD_VALUE);
+        appendRecord(NEW_VALUE);
+        commitFillers(30);
+        cluster.scheduler.runForMs(10_000);
+        endTransaction(false);
+        commitFillers(1);
+        third.crash();
+        cluster.commitIsr(1, 2);
+        commitFillers(1);
         cluster.replicas = List.of(1, 2);
         cluster.publishImage(1, 2);
         cluster.scheduler.runForMs(40_000);
@@ -158,20 +173,6 @@ class TransactionLogTest {
         assertThat(second.getLog().getTransactionHistory().listOpenTransactions())
                 .extracting(TransactionalProducer::firstOffset)
                 .containsExactly(offset);
-    }
-
-    /** Returns the offset of the aborted record, which only the third broker still has. */
-    private long abortWithoutThird() {
-        enableCompaction(2_000);
-        cluster.commitValues(OLD_VALUE);
-        long offset = appendRecord(NEW_VALUE);
-        commitFillers(30);
-        cluster.scheduler.runForMs(10_000);
-        third.crash();
-        cluster.commitIsr(1, 2);
-        endTransaction(false);
-        cluster.scheduler.runForMs(30_000);
-        return offset;
     }
 
     private void enableCompaction(long deleteRetentionMs) {

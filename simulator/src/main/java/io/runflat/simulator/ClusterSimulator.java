@@ -30,6 +30,7 @@ import io.runflat.simulator.workload.ProducerClient;
 import io.runflat.simulator.workload.ReplicaReader;
 import io.runflat.simulator.workload.SimulatedClient;
 import io.runflat.simulator.workload.TableClient;
+import io.runflat.simulator.workload.TransactionWorkload;
 import io.runflat.testkit.SimulationScheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +105,12 @@ public final class ClusterSimulator {
             clients.add(new GroupClient(cluster, "group0"));
             clients.add(new GroupClient(cluster, "group1"));
             clients.add(new ConsumerGroupClient(cluster, "group2"));
+        }
+        if (config.scenario().hasTransactions()) {
+            var transactions = new TransactionWorkload(
+                    cluster, history, scheduler.createRandom().nextBoolean());
+            admin.addTopic(transactions.getTopicName());
+            clients.add(transactions);
         }
         attachCheckers();
     }

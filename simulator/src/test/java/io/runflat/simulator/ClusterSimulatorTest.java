@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterSimulatorTest {
     private static final int SEED_COUNT = 100;
+    private static final int TRANSACTION_SEED_COUNT = 12;
     private static final int HANDOVER_SEED_COUNT = 40;
     private static final int PRODUCER_EXPIRY_SEED_COUNT = 40;
     private static final int PERMANENT_LOSS_SEED_COUNT = 40;
@@ -83,6 +84,24 @@ class ClusterSimulatorTest {
                 .toList();
 
         assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
+    }
+
+    @Test
+    void transactionsAreAtomicAndIsolated() {
+        List<Result> results = LongStream.rangeClosed(1, TRANSACTION_SEED_COUNT)
+                .parallel()
+                .mapToObj(seed -> ClusterSimulator.runSeed(seed, Scenario.TRANSACTIONS, null))
+                .toList();
+
+        assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
+        assertThat(ClusterSimulator.runSeed(1, Scenario.TRANSACTIONS, null)).isEqualTo(results.getFirst());
+        assertThat(CodeProbes.getCounts())
+                .containsKeys(
+                        "client.request_delayed",
+                        "client.transaction_committed_v1",
+                        "client.transaction_committed_v2",
+                        "client.transactional_zombie",
+                        "compaction.aborted_batch_removed");
     }
 
     @Test

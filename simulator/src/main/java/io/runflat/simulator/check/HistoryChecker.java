@@ -28,6 +28,7 @@ import org.apache.kafka.common.protocol.Errors;
 /** Checks each acknowledgment and each read against all earlier ones and against the contents of the disks. */
 public final class HistoryChecker {
     private static final int MIN_DURABLE_COPIES = 2;
+    private static final String TRANSACTION_TOPIC_NAME = "transactions";
 
     /** The bytes before this index hold the position, which the leader assigns. */
     private static final int CONTENT_INDEX = 16;
@@ -39,6 +40,7 @@ public final class HistoryChecker {
     private final Set<TopicId> producedTopicIds = new HashSet<>();
     private final Set<Long> producerIds = new HashSet<>();
     private final Set<TopicId> compactedTopicIds = new HashSet<>();
+    private final Set<TopicId> compactedTransactionTopicIds = new HashSet<>();
     private final KeyValueChecker keyValueChecker = new KeyValueChecker();
     private final LongSupplier nowMs;
 
@@ -47,6 +49,15 @@ public final class HistoryChecker {
 
     public HistoryChecker(LongSupplier nowMs) {
         this.nowMs = nowMs;
+    }
+
+    /** A {@link io.runflat.workload.history.TransactionChecker} checks the records of this topic. */
+    public static String getTransactionTopicName(boolean isCompacted) {
+        return isCompacted ? TRANSACTION_TOPIC_NAME + "-table" : TRANSACTION_TOPIC_NAME;
+    }
+
+    public static boolean isTransactionTopic(String name) {
+        return name.startsWith(TRANSACTION_TOPIC_NAME);
     }
 
     public CommittedLog getLog(PartitionId partitionId) {
@@ -65,6 +76,10 @@ public final class HistoryChecker {
     public void registerTopic(TopicId topicId, String name, int partitionCount) {
         if (name.equals(KeyValueChecker.TOPIC_NAME)) {
             compactedTopicIds.add(topicId);
+        } else if (isTransactionTopic(name)) {
+            if (name.equals(getTransactionTopicName(true))) {
+                compactedTransactionTopicIds.add(topicId);
+            }
         } else if (!name.equals(TopicInfo.OFFSETS_TOPIC_NAME) && producedTopicIds.add(topicId)) {
             for (int index = 0; index < partitionCount; index++) {
                 getLogsByName(name, index).add(getLog(new PartitionId(topicId, index)));
@@ -253,6 +268,10 @@ public final class HistoryChecker {
                 endOffset,
                 offset,
                 highWatermark);
+        if (compactedTransactionTopicIds.contains(partitionId.topicId())) {
+            // The replicas differ by their compaction, and the topic's own readers check them.
+            return;
+        }
         CommittedLog log = getLog(partitionId);
         if (compactedTopicIds.contains(partitionId.topicId())) {
             keyValueChecker.checkBatch(origin, source, index, Math.max(highWatermark, log.getEndOffset()));

@@ -41,6 +41,9 @@ public enum ClientPolicy {
             case HEARTBEAT -> latest ? 4 : 3;
             case LEAVE_GROUP -> latest ? 5 : 1;
             case CONSUMER_GROUP_HEARTBEAT -> 1;
+            case ADD_PARTITIONS_TO_TXN, ADD_OFFSETS_TO_TXN -> 0;
+            case TXN_OFFSET_COMMIT -> latest ? 5 : 3;
+            case END_TXN -> latest ? 5 : 1;
             case OFFSET_COMMIT, OFFSET_FETCH -> 9;
             default -> throw new IllegalArgumentException("Simulated clients do not send " + key);
         };

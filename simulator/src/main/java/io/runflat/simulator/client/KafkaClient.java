@@ -1,11 +1,14 @@
 package io.runflat.simulator.client;
 
+import io.runflat.common.CodeProbes;
 import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
+import io.runflat.testkit.SimulationScheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaClient {
     public static final int NO_BROKER = -1;
 
+    private static final int MAX_REQUEST_DELAY_MS = 2_000;
+
     private final SimulatedCluster cluster;
     private final ClientPolicy policy;
     private final RandomGenerator random;
@@ -25,6 +30,7 @@ public final class KafkaClient {
     private final Map<Integer, Long> throttleEndTimesMs = new TreeMap<>();
     private final List<Integer> bootstrapBrokerIds;
     private List<Integer> knownBrokerIds;
+    private BooleanSupplier delayCondition = () -> false;
     private Runnable readyListener = () -> {};
     private Runnable disconnectListener = () -> {};
 
@@ -59,12 +65,31 @@ public final class KafkaClient {
     public <R extends ApiMessage> long sendRequest(
             int brokerId, ApiMessage request, int maxWaitMs, Class<R> responseType, Consumer<@Nullable R> callback) {
         KafkaConnection connection = connections.computeIfAbsent(brokerId, this::openConnection);
-        connection.sendRequest(
-                request,
-                policy.getVersion(ApiKeys.forId(request.apiKey())),
-                policy.getSocketTimeoutMs(requestTimeoutMs) + maxWaitMs,
-                response -> callback.accept(responseType.cast(response)));
+        short version = policy.getVersion(ApiKeys.forId(request.apiKey()));
+        int timeoutMs = policy.getSocketTimeoutMs(requestTimeoutMs) + maxWaitMs;
+        if (connection.isIdle() && delayCondition.getAsBoolean()) {
+            CodeProbes.recordHit("client.request_delayed");
+            connections.remove(brokerId);
+            SimulationScheduler scheduler = cluster.getScheduler();
+            scheduler.scheduleMs(0, () -> callback.accept(null));
+            scheduler.scheduleMs(Randomness.drawLogUniform(random, 1, MAX_REQUEST_DELAY_MS), () -> {
+                if (!connection.isClosed()) {
+                    connection.sendRequest(request, version, timeoutMs, _ -> connection.close());
+                }
+            });
+        } else {
+            connection.sendRequest(
+                    request, version, timeoutMs, response -> callback.accept(responseType.cast(response)));
+        }
         return connection.getId();
+    }
+
+    /**
+     * A request for which {@code condition} holds fails at once, and the client continues on a new connection. The
+     * broker receives it later on the old one, which it still takes for open.
+     */
+    public void setDelayCondition(BooleanSupplier condition) {
+        delayCondition = condition;
     }
 
     /**
@@ -129,7 +154,7 @@ public final class KafkaClient {
     }
 
     private void removeConnection(int brokerId, KafkaConnection connection) {
-        connections.remove(brokerId);
+        connections.remove(brokerId, connection);
         if (!connection.isEstablished()) {
             knownBrokerIds = bootstrapBrokerIds;
         }

@@ -55,6 +55,10 @@ final class KafkaConnection implements ConnectionListener {
         return established;
     }
 
+    boolean isClosed() {
+        return closed;
+    }
+
     boolean isReady() {
         return ready;
     }

@@ -31,6 +31,10 @@ public enum Scenario {
     PERMANENT_LOSS(0),
     /** Like {@link #MIXED} without lost data, and with one accepted loss of metadata. Runs only on request. */
     METADATA_LOSS(0),
+    /** Like {@link #MIXED}, with a further topic for transactions. Runs only on request. */
+    TRANSACTIONS(0),
+    /** Like {@link #SLOW_DISK_FAULTS}, with a further topic for transactions. Runs only on request. */
+    SLOW_DISK_TRANSACTIONS(0),
     /** Like {@link #MIXED}, and brokers forget producers that are idle for 50 ms to 2 s. Runs only on request. */
     PRODUCER_EXPIRY(0),
     /**
@@ -59,7 +63,15 @@ public enum Scenario {
     }
 
     public boolean hasLastingSlowDisk() {
-        return this == SLOW_DISK || this == SLOW_DISK_FAULTS;
+        return this == SLOW_DISK || hasSlowDiskAndFaults();
+    }
+
+    public boolean hasSlowDiskAndFaults() {
+        return this == SLOW_DISK_FAULTS || this == SLOW_DISK_TRANSACTIONS;
+    }
+
+    public boolean hasTransactions() {
+        return this == TRANSACTIONS || this == SLOW_DISK_TRANSACTIONS;
     }
 
     /** Returns whether producers without idempotence keep their order through their retries. */

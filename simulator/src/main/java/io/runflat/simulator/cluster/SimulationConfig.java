@@ -100,7 +100,7 @@ public record SimulationConfig(
                 drawStorageConfig(random, memoryPressure, scenario),
                 drawFaultPhaseMs(random, scenario),
                 // A bypass needs healthy followers, so the other faults must leave it time to start.
-                scenario == Scenario.SLOW_DISK_FAULTS
+                scenario.hasSlowDiskAndFaults()
                         ? random.nextInt(1_000, 4_000)
                         : Randomness.drawLogUniform(random, 150, 2_000),
                 random.nextBoolean() ? 0 : random.nextDouble(0.7),
@@ -125,7 +125,7 @@ public record SimulationConfig(
     private static int drawFaultPhaseMs(RandomGenerator random, Scenario scenario) {
         return switch (scenario) {
             case SLOW_NETWORK -> random.nextInt(17_000, 25_000);
-            case CONTROLLER_ISOLATION, SLOW_DISK_FAULTS -> random.nextInt(10_000, 20_000);
+            case CONTROLLER_ISOLATION, SLOW_DISK_FAULTS, SLOW_DISK_TRANSACTIONS -> random.nextInt(10_000, 20_000);
             case FORCED_ELECTIONS, SLOW_DISK -> random.nextInt(20_000, 40_000);
             default -> random.nextInt(5_000, 20_000);
         };
@@ -146,7 +146,7 @@ public record SimulationConfig(
         StorageConfig tiny = StorageConfig.createTiny();
         StorageConfig.Timing timing = tiny.timing();
         return tiny.withMemoryBudget(tiny.memory().budgetBytes()
-                        << (memoryPressure || scenario == Scenario.SLOW_DISK_FAULTS ? 0 : random.nextInt(3)))
+                        << (memoryPressure || scenario.hasSlowDiskAndFaults() ? 0 : random.nextInt(3)))
                 .withMaxWalFileCount(tiny.wal().maxFileCount() << random.nextInt(2))
                 .withScrub(new StorageConfig.Scrub(
                         Randomness.drawLogUniform(random, 1 << 20, 1 << 24),

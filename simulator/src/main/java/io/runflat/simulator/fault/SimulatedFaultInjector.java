@@ -73,7 +73,7 @@ public final class SimulatedFaultInjector {
         if (random.nextBoolean()) {
             storageFaults.varyDiskSpeeds();
         }
-        if (cluster.getConfig().scenario() == Scenario.SLOW_DISK_FAULTS) {
+        if (cluster.getConfig().scenario().hasSlowDiskAndFaults()) {
             storageFaults.impairDiskUntilEnd();
         }
         if (cluster.getConfig().faultTypes().contains(FaultType.JOIN_INTERRUPTION)) {

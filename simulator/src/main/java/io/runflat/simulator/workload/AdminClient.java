@@ -56,6 +56,11 @@ public final class AdminClient extends SimulatedClient {
         }
     }
 
+    /** Also creates a topic that no request deletes or trims. */
+    public void addTopic(String name) {
+        createdNames.add(name);
+    }
+
     @Override
     public boolean isFinished() {
         return !changesRetention()
@@ -200,7 +205,7 @@ public final class AdminClient extends SimulatedClient {
         settings.put("commit.rule", random.nextInt(4) == 0 ? "all" : "quorum");
         settings.put("retention.ms", Long.toString(cluster.getConfig().retentionMs()));
         settings.put("segment.bytes", Integer.toString(Randomness.drawLogUniform(random, 4 << 10, 256 << 10)));
-        if (name.equals(KeyValueChecker.TOPIC_NAME)) {
+        if (name.equals(KeyValueChecker.TOPIC_NAME) || name.equals(HistoryChecker.getTransactionTopicName(true))) {
             settings.put("cleanup.policy", "compact");
             settings.put("segment.bytes", Integer.toString(Randomness.drawLogUniform(random, 1 << 10, 32 << 10)));
             settings.put("segment.ms", Integer.toString(Randomness.drawLogUniform(random, 100, 3_000)));

@@ -13,24 +13,31 @@ import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds a group's coordinator, and sends it one request at a time. */
+/** Finds the coordinator of a group or a transactional ID, and sends it one request at a time. */
 final class CoordinatorConnection {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorConnection.class);
     private static final int FIRST_BATCHED_FIND_VERSION = 4;
 
     private final KafkaClient client;
-    private final String groupId;
+    private final CoordinatorType type;
+    private final String key;
     private final Object member;
     private int coordinatorId = KafkaClient.NO_BROKER;
     private boolean inFlight;
 
     /** {@code member} appears in messages. */
     CoordinatorConnection(KafkaClient client, String groupId, Object member) {
+        this(client, CoordinatorType.GROUP, groupId, member);
+    }
+
+    CoordinatorConnection(KafkaClient client, CoordinatorType type, String key, Object member) {
         this.client = client;
-        this.groupId = groupId;
+        this.type = type;
+        this.key = key;
         this.member = member;
     }
 
@@ -74,8 +81,9 @@ final class CoordinatorConnection {
     private void findCoordinator() {
         boolean batched = client.getPolicy().getVersion(ApiKeys.FIND_COORDINATOR) >= FIRST_BATCHED_FIND_VERSION;
         FindCoordinatorRequestData request = batched
-                ? new FindCoordinatorRequestData().setCoordinatorKeys(List.of(groupId))
-                : new FindCoordinatorRequestData().setKey(groupId);
+                ? new FindCoordinatorRequestData().setCoordinatorKeys(List.of(key))
+                : new FindCoordinatorRequestData().setKey(key);
+        request.setKeyType(type.id());
         sendToBroker(client.chooseBroker(), request, 0, FindCoordinatorResponseData.class, response -> {
             if (handleError(
                     Errors.forCode(batched ? response.coordinators().getFirst().errorCode() : response.errorCode()))) {

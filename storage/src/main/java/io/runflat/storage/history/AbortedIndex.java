@@ -52,14 +52,28 @@ final class AbortedIndex {
         return false;
     }
 
-    /** Removes the pages whose abort batches are all below {@code offset}. Returns the end of those batches, or 0. */
-    long removePagesBelow(long offset) {
-        int pageCount = findPage(offset);
-        if (pageCount == 0) {
+    /** Removes the entries whose abort batches are below {@code offset}. Returns the end of those batches, or 0. */
+    long removeEntriesBelow(long offset) {
+        if (pages.isEmpty() || pages.getFirst().minControlOffset >= offset) {
             return 0;
         }
-        long endOffset = pages.get(pageCount - 1).maxControlOffset + 1;
-        replacePages(List.copyOf(pages.subList(pageCount, pages.size())));
+        int pageCount = findPage(offset);
+        long endOffset = pageCount == 0 ? 0 : pages.get(pageCount - 1).maxControlOffset + 1;
+        List<AbortedPage> laterPages = List.copyOf(pages.subList(pageCount, pages.size()));
+        replacePages(List.of());
+        for (AbortedPage page : laterPages) {
+            if (page.minControlOffset >= offset) {
+                addPage(page);
+                continue;
+            }
+            for (AbortedTransaction entry : page.listEntries()) {
+                if (entry.controlOffset() < offset) {
+                    endOffset = entry.controlOffset() + 1;
+                } else {
+                    addEntry(entry);
+                }
+            }
+        }
         return endOffset;
     }
 

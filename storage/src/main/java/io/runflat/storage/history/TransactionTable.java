@@ -170,7 +170,7 @@ public final class TransactionTable implements TransactionHistory {
 
     /** Removes index entries whose abort batches are below {@code offset}, up to which compaction has purged. */
     public void purgeAborts(long offset) {
-        long endOffset = abortedIndex.removePagesBelow(offset);
+        long endOffset = abortedIndex.removeEntriesBelow(offset);
         if (endOffset > purgeOffset) {
             CodeProbes.recordHit("storage.aborts_purged");
             purgeOffset = endOffset;
@@ -179,7 +179,7 @@ public final class TransactionTable implements TransactionHistory {
 
     /** Keeps open transactions, and the aborted ones whose abort batch is at or above {@code startOffset}. */
     public void advanceStartOffset(long startOffset) {
-        abortedIndex.removePagesBelow(startOffset);
+        abortedIndex.removeEntriesBelow(startOffset);
     }
 
     /** Removes the producers whose last batch is a committed control batch from before {@code cutoffMs}. */
