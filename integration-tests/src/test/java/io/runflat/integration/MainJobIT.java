@@ -18,8 +18,8 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Idempotent producers, three tail groups, a replay and topic churn, through faults. The bench checks every record and
- * offset.
+ * Idempotent producers, three tail groups, a replay, topic churn and transactions, through faults. The bench checks
+ * every record and offset.
  */
 @Timeout(600)
 class MainJobIT {
@@ -38,6 +38,8 @@ class MainJobIT {
                 "--duration=15s",
                 "--replay-at=2s",
                 "--churn-topics=1",
+                "--transactional-producers=2",
+                "--compact-transactions",
                 "--fault=stall,node=1,at=2s,for=2s",
                 "--fault=kill,node=2,at=6s,for=2s",
                 "--history=" + historyFile);
@@ -47,6 +49,9 @@ class MainJobIT {
             assertThat(report.verdict().hasPassed()).as("%s", output).isTrue();
             assertThat(report.traffic().failedCount()).as("%s", output).isZero();
             assertThat(report.traffic().recreationCount()).as("%s", output).isPositive();
+            assertThat(report.measurements().transactions().commitLatency().count())
+                    .as("%s", output)
+                    .isPositive();
             TestCluster.assertNoNodeHasCrashed(cluster);
 
             cluster.killAllNodes();

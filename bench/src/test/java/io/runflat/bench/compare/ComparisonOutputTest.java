@@ -29,6 +29,7 @@ class ComparisonOutputTest {
             List.of(new WindowEffects("stall", 1, 2, 1, 0, 3 << 20, 0)),
             List.of(new Measurements.Second(1, 100, LATENCY), new Measurements.Second(2, 0, Latency.EMPTY)),
             0,
+            null,
             List.of("late sends"));
     private static final List<ComparedRun> RUNS = List.of(
             new ComparedRun("runflat", 1, createReport(Map.of())),

@@ -111,6 +111,9 @@ public final class LoadOptions {
             description = "Further topics per shard that are created, checked and deleted in a loop (default: 0).")
     int churnTopicCount;
 
+    @Mixin
+    TransactionOptions transactions = new TransactionOptions();
+
     @Option(
             names = "--topic-property",
             paramLabel = "KEY=VALUE",
@@ -219,6 +222,8 @@ public final class LoadOptions {
         checkRange("--replay-fetch-size", replayFetchBytes, 1, Units.GIB);
         checkRange("--replay-consumers", replayConsumerCount, 1, getShardPartitionCount());
         checkRange("--churn-topics", churnTopicCount, 0, 100);
+        checkRange("--transactional-producers", transactions.producerCount, 0, 1_000);
+        checkRange("--transaction-rate", transactions.ratePerProducer, 1, 10_000);
         for (String replicas : replicaAssignment) {
             if (!replicas.matches("\\d{1,9}(:\\d{1,9})*")) {
                 throw new CommandException(

@@ -69,6 +69,7 @@ final class MeasurementCollector {
                 activities.summarizeEffects(),
                 timeline,
                 activities.getReplayBytesPerSecond(),
+                activities.summarizeTransactions(),
                 generatorLimits);
     }
 

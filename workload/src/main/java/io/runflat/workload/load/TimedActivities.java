@@ -9,13 +9,17 @@ import io.runflat.workload.latency.FaultWindow;
 import io.runflat.workload.latency.PartitionClass.Assignment;
 import io.runflat.workload.latency.RunClock;
 import io.runflat.workload.latency.WindowEffects;
+import io.runflat.workload.report.TransactionReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** What happens beside the load at set times: faults, the windows of external faults, the replay and topic churn. */
+/**
+ * What happens beside the load at set times: faults, the windows of external faults, the replay, topic churn and
+ * transactions.
+ */
 final class TimedActivities implements AutoCloseable {
     /** Shorter than the time that a removed follower stays outside the ISR. */
     private static final Duration OBSERVATION_INTERVAL = Duration.ofMillis(250);
@@ -28,6 +32,7 @@ final class TimedActivities implements AutoCloseable {
     private final TopicAdmin admin;
     private final List<Future<?>> tasks = new ArrayList<>();
     private final List<TopicChurn> churns = new ArrayList<>();
+    private @Nullable TransactionLoad transactions;
     private volatile double replayBytesPerSecond;
     private volatile @Nullable ClusterTimeline timeline;
 
@@ -55,6 +60,10 @@ final class TimedActivities implements AutoCloseable {
         for (int index = 0; index < options.churnTopicCount; index++) {
             churns.add(new TopicChurn(context, admin, index));
         }
+        if (options.transactions.producerCount > 0) {
+            transactions = new TransactionLoad(context, admin);
+            transactions.startTransactions();
+        }
         churns.forEach(churn -> activities.add(churn::recreateTopics));
         activities.forEach(activity -> tasks.add(Tasks.startTask("activity-" + tasks.size(), activity)));
     }
@@ -67,6 +76,15 @@ final class TimedActivities implements AutoCloseable {
     void joinActivities() {
         tasks.forEach(Tasks::joinTask);
         context.windows().endRecoveries(clock.getNowNs(), 0);
+        if (transactions != null) {
+            transactions.verifyTransactions();
+        }
+    }
+
+    /** Call after {@link #joinActivities}. Null for a run without transactions. */
+    @Nullable
+    TransactionReport summarizeTransactions() {
+        return transactions == null ? null : transactions.summarizeTransactions();
     }
 
     /** Call after {@link #joinActivities}. Empty for a run without windows. */
@@ -88,6 +106,9 @@ final class TimedActivities implements AutoCloseable {
     @Override
     public void close() {
         tasks.forEach(task -> task.cancel(true));
+        if (transactions != null) {
+            transactions.close();
+        }
     }
 
     /** Runs in the background, so that opening a window never waits for a broker. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -23,11 +24,16 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicCollection;
@@ -38,6 +44,7 @@ import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicIdException;
+import org.apache.kafka.common.errors.UnstableOffsetCommitException;
 
 /** The admin requests of a run. Queries are repeated on retriable errors until the timeout. Thread-safe. */
 final class TopicAdmin implements AutoCloseable {
@@ -50,8 +57,7 @@ final class TopicAdmin implements AutoCloseable {
     private final AtomicInteger probeCount = new AtomicInteger();
     private final Set<Uuid> deletedTopicIds = ConcurrentHashMap.newKeySet();
 
-    /** With one replica, a later wipe would leave the probe topic offline, as if replicas did not recover. */
-    private volatile short probeReplicaCount = 1;
+    private volatile short mainReplicaCount = 1;
 
     TopicAdmin(Clients clients, History.Settings settings) {
         this(clients, clients.createAdmin(), settings);
@@ -71,7 +77,7 @@ final class TopicAdmin implements AutoCloseable {
                         () -> admin.describeCluster().nodes())
                 .size();
         short replicaCount = options.getReplicationFactor(brokerCount);
-        probeReplicaCount = (short) Math.min(2, replicaCount);
+        mainReplicaCount = replicaCount;
         Map<String, String> config = new HashMap<>(options.topicProperties);
         config.putIfAbsent("min.insync.replicas", Integer.toString(Math.min(2, replicaCount)));
         NewTopic newTopic = options.replicaAssignment.isEmpty()
@@ -90,6 +96,13 @@ final class TopicAdmin implements AutoCloseable {
                     admin.createTopics(List.of(newTopic)).all(), clients.getTimeout(), "Creating topic " + topic);
         }
         fetchEndOffsets();
+    }
+
+    /** Creates a topic that does not exist, replicated like the one of {@link #createTopic}. */
+    void createFurtherTopic(String name, int count, Map<String, String> settings) {
+        Map<String, String> config = new HashMap<>(settings);
+        config.put("min.insync.replicas", Integer.toString(Math.min(2, mainReplicaCount)));
+        createAbsentTopic(new NewTopic(name, count, mainReplicaCount).configs(config));
     }
 
     /** Creates a topic that does not exist, with the cluster's default replica count. */
@@ -176,7 +189,9 @@ final class TopicAdmin implements AutoCloseable {
     /** Returns once the controllers have made a decision, the creation of an empty topic. */
     void createProbeTopic() {
         // The name is new, so it can exist only through an attempt of this call, such as one that the client repeated.
-        createAbsentTopic(new NewTopic(topic + "-probe-" + probeCount.incrementAndGet(), 1, probeReplicaCount));
+        // With one replica, a later wipe would leave the probe topic offline, as if replicas did not recover.
+        createAbsentTopic(new NewTopic(
+                topic + "-probe-" + probeCount.incrementAndGet(), 1, (short) Math.min(2, mainReplicaCount)));
     }
 
     long[] fetchStartOffsets() {
@@ -185,6 +200,28 @@ final class TopicAdmin implements AutoCloseable {
 
     long[] fetchEndOffsets() {
         return fetchOffsets(OffsetSpec.latest());
+    }
+
+    /** {@code partitions} are all of one topic. */
+    long[] fetchEndOffsets(List<TopicPartition> partitions, IsolationLevel isolationLevel) {
+        return fetchOffsets(partitions, OffsetSpec.latest(), isolationLevel);
+    }
+
+    /** Waits for the transactions that have sent an offset for {@code partition}. */
+    OptionalLong fetchStableOffset(String groupId, TopicPartition partition) {
+        var specs = Map.of(groupId, new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition)));
+        // The client omits a partition with an error, such as UNSTABLE_OFFSET_COMMIT.
+        return runQuery(
+                "Reading the stable offset of group " + groupId,
+                () -> admin.listConsumerGroupOffsets(specs, new ListConsumerGroupOffsetsOptions().requireStable(true))
+                        .partitionsToOffsetAndMetadata(groupId)
+                        .thenApply(offsets -> {
+                            if (!offsets.containsKey(partition)) {
+                                throw new UnstableOffsetCommitException(partition + " has no stable offset");
+                            }
+                            OffsetAndMetadata committed = offsets.get(partition);
+                            return committed == null ? OptionalLong.empty() : OptionalLong.of(committed.offset());
+                        }));
     }
 
     /** A partition without a committed offset has 0. */
@@ -207,13 +244,20 @@ final class TopicAdmin implements AutoCloseable {
     }
 
     private long[] fetchOffsets(OffsetSpec spec) {
-        Map<TopicPartition, OffsetSpec> request = IntStream.range(0, partitionCount)
-                .boxed()
-                .collect(Collectors.toMap(partition -> new TopicPartition(topic, partition), _ -> spec));
-        long[] offsets = new long[partitionCount];
+        List<TopicPartition> partitions = IntStream.range(0, partitionCount)
+                .mapToObj(partition -> new TopicPartition(topic, partition))
+                .toList();
+        return fetchOffsets(partitions, spec, IsolationLevel.READ_UNCOMMITTED);
+    }
+
+    private long[] fetchOffsets(List<TopicPartition> partitions, OffsetSpec spec, IsolationLevel isolationLevel) {
+        Map<TopicPartition, OffsetSpec> request =
+                partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> spec));
+        long[] offsets = new long[partitions.size()];
         runQuery(
-                        "Listing the offsets of topic " + topic,
-                        () -> admin.listOffsets(request).all())
+                        "Listing the offsets of topic " + partitions.getFirst().topic(),
+                        () -> admin.listOffsets(request, new ListOffsetsOptions(isolationLevel))
+                                .all())
                 .forEach((partition, info) -> offsets[partition.partition()] = info.offset());
         return offsets;
     }

@@ -10,12 +10,14 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The figures of the measured period. Every latency starts at the record's intended send time, and times in seconds
  * count from the start of that period.
  *
  * @param sendDelay until the generator called {@code send}
+ * @param transactions absent in a run without transactional producers
  * @param generatorLimits evidence that the generator, not the cluster, limited the run
  */
 public record Measurements(
@@ -27,6 +29,7 @@ public record Measurements(
         List<WindowEffects> windowEffects,
         List<Second> timeline,
         double replayBytesPerSecond,
+        @Nullable TransactionReport transactions,
         List<String> generatorLimits) {
 
     /** @param longestProduceGapMs the longest time that a producer waited on a partition without any acknowledgment */
@@ -92,6 +95,7 @@ public record Measurements(
                         Second::endSeconds,
                         Second::mergeWith),
                 replayBytesPerSecond + other.replayBytesPerSecond,
+                transactions == null || other.transactions == null ? null : transactions.mergeWith(other.transactions),
                 Stream.concat(generatorLimits.stream(), other.generatorLimits.stream())
                         .toList());
     }

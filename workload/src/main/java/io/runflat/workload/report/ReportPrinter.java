@@ -54,6 +54,9 @@ public final class ReportPrinter {
         Measurements measurements = report.measurements();
         if (measurements != null) {
             printLatencies(measurements);
+            if (measurements.transactions() != null) {
+                printTransactions(measurements.transactions());
+            }
             printEffects(measurements.windowEffects());
             printRates(report, measurements);
         }
@@ -119,6 +122,14 @@ public final class ReportPrinter {
 
     private void printEffectsRow(String label, List<String> cells) {
         printLine(EFFECTS_ROW, Stream.concat(Stream.of(label), cells.stream()).toArray());
+    }
+
+    private void printTransactions(TransactionReport transactions) {
+        printLatency("transaction until committed", transactions.commitLatency(), "");
+        printLatency("transaction until read", transactions.visibilityLatency(), "");
+        printLine(
+                "Transactions: %,d committed, %,d aborted, %,d failed",
+                transactions.commitLatency().count(), transactions.abortedCount(), transactions.failedCount());
     }
 
     private void printLatency(String label, Latency latency, String produceGap) {

@@ -85,6 +85,7 @@ class RunReportTest {
                 List.of(),
                 List.of(new Measurements.Second(1, sampleCount, latency)),
                 0,
+                new TransactionReport(1, 0, latency, latency),
                 List.of());
         return new RunReport(
                 RunReport.FORMAT_VERSION,
