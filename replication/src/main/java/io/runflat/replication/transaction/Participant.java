@@ -173,6 +173,10 @@ public final class Participant {
     /** The decision may have been delivered since the query, and the producer's next transaction may be open. */
     private void abortOrphan(TransactionalProducer queried) {
         TransactionalProducer producer = findProducer(queried.producerId());
+        if (!leader.hasEnoughReplicas()) {
+            // The next periodic query repeats this one.
+            return;
+        }
         if (producer == null || producer.firstOffset() != queried.firstOffset()) {
             return;
         }
