@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class ControllerFailoverTest {
     private final TestCluster cluster = new TestCluster(3);
-    private final PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
+    private final PartitionId partitionId = cluster.createAllMembersPartition("topic", 1, 2, 3);
 
     @Test
     void holdsResponseAndDependentRejectionUntilCommit() {
@@ -134,7 +134,7 @@ class ControllerFailoverTest {
         cluster.log.getMember(SECOND_CONTROLLER).isolate();
         cluster.getBroker(3).process.pause();
         cluster.network.blockLink(TestCluster.VOTERS.get(FIRST_CONTROLLER), cluster.getBroker(3).endpoint);
-        cluster.createPartition("second", 1, 2);
+        cluster.createAllMembersPartition("second", 1, 2);
         long firstProducerId = allocateProducerIds();
         cluster.log.getMember(SECOND_CONTROLLER).installSnapshotOf(cluster.log.getMember(FIRST_CONTROLLER));
         cluster.electController(SECOND_CONTROLLER);

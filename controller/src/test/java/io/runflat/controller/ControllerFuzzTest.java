@@ -39,11 +39,12 @@ class ControllerFuzzTest extends FuzzTest {
     private static final List<String> SERVICES = List.of(ControllerServices.REQUESTS, ControllerServices.HEARTBEATS);
     private static final Endpoint PEER_ENDPOINT = new Endpoint("peer", 1);
 
-    /** One partition lacks an ISR member, and the other is in a recovery election. */
+    /** One partition lacks an ISR member, one is in a recovery election, and one in a quorum election. */
     private static final class Fixture {
         final TestCluster cluster = new TestCluster(3);
-        final PartitionId online = cluster.createPartition("online", 3, 1, 2);
-        final PartitionId recovering = cluster.createPartition("recovering", 3);
+        final PartitionId online = cluster.createAllMembersPartition("online", 3, 1, 2);
+        final PartitionId recovering = cluster.createAllMembersPartition("recovering", 3);
+        final PartitionId electing = cluster.createPartition("electing", 3, 1, 2);
 
         Fixture() {
             cluster.restartBroker(3);
@@ -67,6 +68,8 @@ class ControllerFuzzTest extends FuzzTest {
                 encodeMessage(new ClientMessage.Subscription(formationId, 2)),
                 encodeMessage(new ClientMessage.FragmentAcknowledgement()),
                 encodeMessage(new ClientMessage.Ping())));
+        seeds.add(FuzzMessage.encodeInput(
+                encodeReply(fixture, 1, new LogPosition(0, 5)), encodeReply(fixture, 2, new LogPosition(0, 6))));
         TestBroker broker = fixture.cluster.getBroker(1);
         List<DirectoryStatus> directories = List.of(new DirectoryStatus(broker.directory.id, DirectoryHealth.FULL, 5));
         var status = new Heartbeat.BrokerStatus(
@@ -85,6 +88,16 @@ class ControllerFuzzTest extends FuzzTest {
         seeds.add(FuzzMessage.encodeInput(
                 new FuzzMessage(1, Heartbeat.CODEC.encode(new Heartbeat(formationId, 1, status, 0)))));
         return seeds;
+    }
+
+    private static FuzzMessage encodeReply(Fixture fixture, int brokerId, LogPosition position) {
+        TestCluster cluster = fixture.cluster;
+        return encodeMessage(new ClientMessage.Request(
+                brokerId,
+                cluster.getImage().formationId(),
+                cluster.getImage().version(),
+                cluster.createReply(fixture.electing, brokerId, position),
+                null));
     }
 
     private static FuzzMessage encodeMessage(ClientMessage message) {
@@ -106,6 +119,7 @@ class ControllerFuzzTest extends FuzzTest {
                         4, 1, -1, "rack", Map.of("CLIENT", PEER_ENDPOINT), PEER_ENDPOINT, 1, List.of(directory)),
                 cluster.createProposal(fixture.online, Action.CHANGE_ISR, 1, 2, 3),
                 cluster.createReply(fixture.recovering, 3, new LogPosition(0, 5)),
+                cluster.createReply(fixture.electing, 1, new LogPosition(0, 5)),
                 new AllocateProducerIdsRequest(1, cluster.getBroker(1).getEpoch()),
                 TestCluster.createTopicRequest("assigned", 1, 2),
                 new CreateTopicsRequest(List.of(placedTopic), TopicDefaults.STANDARD, false),

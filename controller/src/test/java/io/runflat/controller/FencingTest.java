@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Failure detection, and the elections, handovers and ISR changes that follow from a replica's condition. */
 class FencingTest {
     private final TestCluster cluster = new TestCluster(3);
-    private final PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
+    private final PartitionId partitionId = cluster.createAllMembersPartition("topic", 1, 2, 3);
 
     @Test
     void electsInOneEntryRightAfterLeaderCrash() {

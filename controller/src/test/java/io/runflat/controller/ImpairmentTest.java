@@ -152,7 +152,7 @@ class ImpairmentTest {
     void spreadsTheLeadershipsOfASlowBroker() {
         startCluster(3);
         List<PartitionId> partitionIds = IntStream.range(0, 5)
-                .mapToObj(index -> cluster.createPartition("led-" + index, 1, 2, 3))
+                .mapToObj(index -> cluster.createAllMembersPartition("led-" + index, 1, 2, 3))
                 .toList();
         slowDown(1, 40, 0);
         cluster.scheduler.runForMs(DETECTION_MS);
@@ -410,7 +410,7 @@ class ImpairmentTest {
 
     private void splitSixBrokers() {
         startCluster(6);
-        partitionId = cluster.createPartition("split", 4, 2, 3);
+        partitionId = cluster.createAllMembersPartition("split", 4, 2, 3);
         IntStream.rangeClosed(1, 3).forEach(brokerId -> blockLinks(brokerId, 4, 5, 6));
         cluster.scheduler.runForMs(10_000);
     }
@@ -461,9 +461,9 @@ class ImpairmentTest {
     /** Each broker leads one partition, which its two successors follow. */
     private void startCluster(int brokerCount) {
         cluster = new TestCluster(brokerCount);
-        partitionId = cluster.createPartition("topic", 1, 2, 3);
+        partitionId = cluster.createAllMembersPartition("topic", 1, 2, 3);
         for (int index = 1; index < brokerCount; index++) {
-            cluster.createPartition(
+            cluster.createAllMembersPartition(
                     "topic-" + index, index + 1, (index + 1) % brokerCount + 1, (index + 2) % brokerCount + 1);
         }
         cluster.scheduler.runForMs(10_000);

@@ -26,6 +26,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reassignments and replacements converge while brokers or disks never return. */
 class LostReplicaTest extends SubstituteFixture {
+    @Override
+    PartitionId createPartition() {
+        return cluster.createAllMembersPartition("topic", 1, 2, 3);
+    }
+
     @Test
     void removedLeaderHandsOverAndTheMoveCompletesWithoutALostRetainedReplica() {
         startCluster(4);

@@ -17,7 +17,7 @@ class MetadataStallTest {
 
     private final TestCluster cluster = new TestCluster(4);
     private final List<PartitionId> partitionIds = IntStream.range(0, 40)
-            .mapToObj(index -> cluster.createPartition("topic-" + index, 1, 2, 3))
+            .mapToObj(index -> cluster.createAllMembersPartition("topic-" + index, 1, 2, 3))
             .toList();
 
     @Test

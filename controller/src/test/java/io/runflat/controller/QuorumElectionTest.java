@@ -60,6 +60,61 @@ class QuorumElectionTest {
     }
 
     @Test
+    void ignoresReplyFromAnEarlierElection() {
+        cluster.crashBroker(1);
+        ReportPositionsRequest staleReply = createReply(2, 10);
+        reportOffset(2, 10);
+        reportOffset(3, 11);
+        cluster.restartBroker(1);
+        cluster.changeIsr(partitionId, 1, 2, 3);
+        cluster.crashBroker(3);
+
+        cluster.sendExpectingNoChange(staleReply);
+        reportOffset(1, 12);
+        assertNoLeaderIsElected();
+
+        reportOffset(2, 13);
+        assertThat(getPartition().leader()).isEqualTo(2);
+    }
+
+    @Test
+    void ignoresReplyOfAnEarlierIncarnation() {
+        cluster.crashBroker(1);
+        ReportPositionsRequest staleReply = createReply(2, 10);
+        cluster.restartBroker(2);
+
+        assertThat(cluster.sendExpectingNoChange(staleReply).error()).isEqualTo(ControllerError.STALE_BROKER_EPOCH);
+        reportOffset(3, 10);
+        assertNoLeaderIsElected();
+    }
+
+    @Test
+    void ignoresReplyAfterTheElectionHasEnded() {
+        cluster.crashBroker(1);
+        ReportPositionsRequest repeatedReply = createReply(2, 10);
+        reportOffset(2, 10);
+        reportOffset(3, 11);
+
+        cluster.sendExpectingNoChange(repeatedReply);
+        assertThat(getPartition().leader()).isEqualTo(3);
+    }
+
+    @Test
+    void newControllerNeedsEachReplyAgain() {
+        cluster.crashBroker(1);
+        reportOffset(3, 11);
+        cluster.electController(TestCluster.SECOND_CONTROLLER);
+        // Until then, the previous controller can still receive a request.
+        cluster.scheduler.runForMs(500);
+        reportOffset(2, 10);
+        assertNoLeaderIsElected();
+
+        reportOffset(3, 11);
+        assertThat(getPartition().leader()).isEqualTo(3);
+        assertThat(getPartition().isr()).containsExactly(2, 3);
+    }
+
+    @Test
     void waitsForRemovedMemberThatIsNotSuperseded() {
         cluster.crashBroker(2);
         cluster.crashBroker(1);
@@ -357,8 +412,12 @@ class QuorumElectionTest {
                 .containsExactly(Outcome.SUCCESS);
     }
 
-    /** Replies from a process that has been in the ISR. */
     private void reportOffset(int brokerId, long offset) {
+        cluster.send(createReply(brokerId, offset));
+    }
+
+    /** The reply of a process that has been in the ISR. */
+    private ReportPositionsRequest createReply(int brokerId, long offset) {
         TestBroker broker = cluster.getBroker(brokerId);
         var reply = new ReportPositionsRequest.Reply(
                 partitionId,
@@ -372,7 +431,7 @@ class QuorumElectionTest {
                 null,
                 null,
                 /* wasInIsr= */ true);
-        cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(reply)));
+        return new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(reply));
     }
 
     private void assertNoLeaderIsElected() {

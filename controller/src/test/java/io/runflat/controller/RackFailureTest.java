@@ -17,6 +17,11 @@ class RackFailureTest extends SubstituteFixture {
     private static final List<Integer> FAILED_IDS = List.of(3, 6, 9);
     private static final long SUBSTITUTION_TIMEOUT_MS = 7_000;
 
+    @Override
+    PartitionId createPartition() {
+        return cluster.createAllMembersPartition("topic", 1, 2, 3);
+    }
+
     @Test
     void placesTemporarySubstituteOutsideTheLeadersRack() {
         failRack();

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Changes of the replica set and of {@code min.insync.replicas}. */
 class ReassignmentTest {
     private final TestCluster cluster = new TestCluster(4);
-    private final PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
+    private final PartitionId partitionId = cluster.createAllMembersPartition("topic", 1, 2, 3);
 
     @Test
     void replacesRemovedLeaderOnceTargetsWereAdmitted() {

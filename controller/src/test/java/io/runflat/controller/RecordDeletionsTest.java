@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RecordDeletionsTest {
     private final TestCluster cluster = new TestCluster(3);
-    private final PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
+    private final PartitionId partitionId = cluster.createAllMembersPartition("topic", 1, 2, 3);
 
     @Test
     void storesTheHighestOffsetWithoutInvalidatingProposals() {

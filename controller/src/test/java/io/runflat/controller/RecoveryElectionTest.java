@@ -29,7 +29,7 @@ class RecoveryElectionTest {
     private static final long TIMEOUT_MS = 10_000;
 
     private final TestCluster cluster = new TestCluster(3);
-    private final PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
+    private final PartitionId partitionId = cluster.createAllMembersPartition("topic", 1, 2, 3);
 
     @Test
     void removesRestartedBrokerFromIsrEvenAsLastMember() {
@@ -294,7 +294,7 @@ class RecoveryElectionTest {
     /** Broker 3 deletes its log when the cancellation removes it, and neither epoch in its response changes. */
     @Test
     void doesNotElectReplicaThatWasRemovedAndAddedAfterItsReply() {
-        PartitionId movedId = cluster.createPartition("moved", 1, 2);
+        PartitionId movedId = cluster.createAllMembersPartition("moved", 1, 2);
         reassignPartition(movedId, List.of(2, 3));
         List.of(1, 2).forEach(cluster::restartBroker);
         cluster.reportPosition(movedId, 3, 0, 6);

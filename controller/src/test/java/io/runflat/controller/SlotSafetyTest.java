@@ -9,6 +9,7 @@ import static io.runflat.metadata.Substitute.Role.RETIRING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.LogPosition;
+import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.AlterPartitionsRequest.Action;
 import io.runflat.control.protocol.AlterReassignmentsRequest;
 import io.runflat.control.protocol.ReportPositionsRequest;
@@ -23,6 +24,11 @@ class SlotSafetyTest extends SubstituteFixture {
     @BeforeEach
     void startFourBrokers() {
         startCluster(4);
+    }
+
+    @Override
+    PartitionId createPartition() {
+        return cluster.createAllMembersPartition("topic", 1, 2, 3);
     }
 
     @Test

@@ -39,7 +39,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** P4: a request that was valid when it was created arrives after a newer decision, and changes nothing. */
 class StaleRequestTest {
     private final TestCluster cluster = new TestCluster(3);
-    private final PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
+    private final PartitionId partitionId = cluster.createAllMembersPartition("topic", 1, 2, 3);
 
     @ParameterizedTest
     @EnumSource
@@ -135,7 +135,7 @@ class StaleRequestTest {
 
     @Test
     void ignoresRecoveryReplyWithStaleEpochOrDeletedTopic() {
-        PartitionId single = cluster.createPartition("single", 1);
+        PartitionId single = cluster.createAllMembersPartition("single", 1);
         cluster.restartBroker(1);
         ReportPositionsRequest oldIncarnation = cluster.createReply(single, 1, LogPosition.EMPTY);
         cluster.restartBroker(1);
@@ -151,7 +151,7 @@ class StaleRequestTest {
 
         ReportPositionsRequest oldTopic = cluster.createReply(single, 1, LogPosition.EMPTY);
         cluster.send(new DeleteTopicsRequest(List.of(single.topicId())));
-        cluster.createPartition("single", 1);
+        cluster.createAllMembersPartition("single", 1);
         cluster.sendExpectingNoChange(oldTopic);
     }
 
@@ -205,7 +205,7 @@ class StaleRequestTest {
 
     private void recreateTopic() {
         cluster.send(new DeleteTopicsRequest(List.of(partitionId.topicId())));
-        cluster.createPartition("topic", 1, 2, 3);
+        cluster.createAllMembersPartition("topic", 1, 2, 3);
     }
 
     private void assertRejected(AlterPartitionsRequest request, ControllerError expected) {

@@ -26,7 +26,11 @@ abstract class SubstituteFixture {
     void startCluster(int brokerCount, IntFunction<String> rackByBroker) {
         SubstituteConfig config = new SubstituteConfig(true, RETURN_DELAY_MS, GRACE_PERIOD_MS);
         cluster = new TestCluster(brokerCount, config, rackByBroker, _ -> {});
-        partitionId = cluster.createPartition("topic", 1, 2, 3);
+        partitionId = createPartition();
+    }
+
+    PartitionId createPartition() {
+        return cluster.createPartition("topic", 1, 2, 3);
     }
 
     /** Crashes broker 3 and admits its substitute, broker 4, as incomplete. */

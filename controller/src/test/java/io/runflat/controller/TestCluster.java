@@ -226,6 +226,11 @@ final class TestCluster {
 
     /** Creates a topic with one partition, which any ISR member can lead without reporting its position. */
     PartitionId createPartition(String name, Integer... replicas) {
+        return createPartition(name, Map.of(), replicas);
+    }
+
+    /** For tests of {@code commit.rule=all}, under which an ISR member is elected without replies. */
+    PartitionId createAllMembersPartition(String name, Integer... replicas) {
         boolean hasCommitRule = getImage().clusterVersion() >= ClusterVersion.QUORUM_COMMIT;
         return createPartition(name, hasCommitRule ? Map.of("commit.rule", "all") : Map.of(), replicas);
     }
