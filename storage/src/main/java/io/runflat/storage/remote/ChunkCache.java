@@ -162,7 +162,12 @@ final class ChunkCache {
         readAheadBytes = Math.min(
                 config.maxReadAheadBytes(), readAheadBytes + (long) READ_AHEAD_GROWTH_FACTOR * config.chunkBytes());
         if (!memory.isMostlyFree()) {
-            removeEntry(entry);
+            // The other readers that the same notification has resumed would each load the chunk again.
+            reader.loop.execute(() -> {
+                if (isCurrent(entry)) {
+                    removeEntry(entry);
+                }
+            });
         }
     }
 
