@@ -1,6 +1,7 @@
 package io.runflat.kafka.codec;
 
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 
 /** A response body that encodes itself. */
 public interface BodyWriter {
@@ -8,4 +9,12 @@ public interface BodyWriter {
     int computeMaxBytes();
 
     void writeBody(ByteBuf output);
+
+    /**
+     * Takes ownership of the {@code output} of {@link #writeBody}, and returns its parts together with the buffers that
+     * belong between them.
+     */
+    default List<ByteBuf> listSegments(ByteBuf output) {
+        return List.of(output);
+    }
 }

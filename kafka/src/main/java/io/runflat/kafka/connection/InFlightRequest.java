@@ -9,7 +9,6 @@ import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.codec.BodyWriter;
-import io.runflat.kafka.codec.BufferedRecords;
 import io.runflat.kafka.codec.RequestDecoder;
 import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.metadata.security.QuotaKey;
@@ -224,7 +223,7 @@ public final class InFlightRequest implements RequestContext {
     @Override
     public void sendResponse(ApiMessage response) {
         if (queuedResponse.getRequestClass().carriesRecords()) {
-            sendResponse(response, 0);
+            responder.encodeResponse(response, null);
         } else if (RequestClass.changesOffsets(queuedResponse.getApiKey())
                 && !connection.getArrivalBarrier().hasReached(arrival.latestNanos())) {
             connection
@@ -247,19 +246,14 @@ public final class InFlightRequest implements RequestContext {
         return workerThread == Thread.currentThread();
     }
 
-    /** {@code smallRangeBytes} is the sum of {@link BufferedRecords#getSmallRangeBytes} over the response. */
-    public void sendResponse(ApiMessage response, int smallRangeBytes) {
-        responder.encodeResponse(response, smallRangeBytes, null);
-    }
-
     /** Completes a request that carries records, so its response waits for no memory. */
     public void writeResponse(BodyWriter body) {
-        responder.writeBody(body);
+        responder.writeBody(body, null);
     }
 
     /** Completes the request and then closes the connection. */
     void sendLastResponse(ApiMessage response, String closeReason) {
-        responder.encodeResponse(response, 0, closeReason);
+        responder.encodeResponse(response, closeReason);
     }
 
     /** Completes a SASL token that arrived without a Kafka header. */

@@ -78,10 +78,10 @@ final class Responder {
         }
     }
 
-    void encodeResponse(ApiMessage response, int smallRangeBytes, @Nullable String closeReason) {
+    void encodeResponse(ApiMessage response, @Nullable String closeReason) {
         MeasuredBody body = measureBody(response);
         if (body != null) {
-            encodeBody(body, smallRangeBytes, closeReason);
+            writeBody(body, closeReason);
         }
     }
 
@@ -96,31 +96,14 @@ final class Responder {
         }
     }
 
-    void encodeBody(MeasuredBody body, int smallRangeBytes, @Nullable String closeReason) {
+    void writeBody(BodyWriter body, @Nullable String closeReason) {
         if (isRevoked) {
             closeConnection(REVOCATION_REASON);
             return;
         }
         List<ByteBuf> segments;
         try {
-            segments = ResponseEncoder.encodeFrame(
-                    connection.getChannel().alloc(), header.correlationId(), body, smallRangeBytes);
-        } catch (RuntimeException e) {
-            closeConnection("cannot encode the response to " + this + ": " + e);
-            return;
-        }
-        completeRequest(
-                new Outcome(segments, Integer.BYTES + segments.getFirst().getInt(0), closeReason));
-    }
-
-    void writeBody(BodyWriter body) {
-        if (isRevoked) {
-            closeConnection(REVOCATION_REASON);
-            return;
-        }
-        ByteBuf frame;
-        try {
-            frame = ResponseEncoder.writeFrame(
+            segments = ResponseEncoder.writeFrame(
                     connection.getChannel().alloc(),
                     header.correlationId(),
                     queuedResponse.getApiKey(),
@@ -130,7 +113,8 @@ final class Responder {
             closeConnection("cannot encode the response to " + this + ": " + e);
             return;
         }
-        sendFrame(frame);
+        completeRequest(
+                new Outcome(segments, Integer.BYTES + segments.getFirst().getInt(0), closeReason));
     }
 
     void sendEncodedBody(byte[] body) {

@@ -47,15 +47,15 @@ final class ResponseAdmission {
         if (body == null) {
             return;
         }
-        int sizeBytes = body.size().totalSize();
+        int sizeBytes = body.sizeBytes();
         if (sizeBytes < 0 || sizeBytes > MAX_RESPONSE_BYTES) {
             responder.closeConnection("the response to " + responder + " exceeds " + MAX_RESPONSE_BYTES + " bytes");
         } else if (sizeBytes <= ResponseQueue.MAX_SMALL_RESPONSE_BYTES || (isOnWorker && hasResponseMemory())) {
-            responder.encodeBody(body, 0, null);
+            responder.writeBody(body, null);
         } else if (responder.tryReserveHeap((long) RESPONSE_HEAP_FACTOR * sizeBytes)) {
             // The serialization cache has a copy of every string, so it is not kept during the wait.
             runWithResponseMemory(
-                    connection.getWorkerFlow(), new MemoryWait(), () -> responder.encodeResponse(response, 0, null));
+                    connection.getWorkerFlow(), new MemoryWait(), () -> responder.encodeResponse(response, null));
         } else {
             rejectResponse(sizeBytes);
         }

@@ -28,8 +28,6 @@ final class ConnectionFetcher {
     /** The clients' default. */
     private static final int LOW_MEMORY_WAIT_MS = 500;
 
-    private static final int MIN_TOPIC_ID_VERSION = 13;
-
     private final ClientConnection connection;
     private final EventLoop loop;
     private final int brokerId;
@@ -101,7 +99,7 @@ final class ConnectionFetcher {
         if (!incremental) {
             boolean createsSession = cached && data.sessionEpoch() == FetchMetadata.INITIAL_EPOCH;
             sessionId = createsSession ? generateSessionId() : FetchMetadata.INVALID_SESSION_ID;
-            usesTopicIds = request.getVersion() >= MIN_TOPIC_ID_VERSION;
+            usesTopicIds = request.getVersion() >= FetchResponse.MIN_TOPIC_ID_VERSION;
         }
         expectedEpoch = FetchMetadata.nextEpoch(data.sessionEpoch());
         request.setWriteListener(() -> finishOperation(cached));
@@ -138,7 +136,9 @@ final class ConnectionFetcher {
         if (data.sessionEpoch() != expectedEpoch) {
             return Errors.INVALID_FETCH_SESSION_EPOCH;
         }
-        return usesTopicIds == (version >= MIN_TOPIC_ID_VERSION) ? Errors.NONE : Errors.FETCH_SESSION_TOPIC_ID_ERROR;
+        return usesTopicIds == (version >= FetchResponse.MIN_TOPIC_ID_VERSION)
+                ? Errors.NONE
+                : Errors.FETCH_SESSION_TOPIC_ID_ERROR;
     }
 
     /** Starts from the channel's ID, so that a session of an earlier connection is not mistaken for this one. */

@@ -4,15 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
-import io.runflat.kafka.codec.BufferedRecords;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.replication.ReadBounds;
 import io.runflat.replication.ReadablePartition;
 import java.util.List;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
-import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a session: the client's position and the result of the current request. Owned like its session. */
@@ -39,7 +36,7 @@ final class FetchSessionPartition {
     private long logStartOffset = UNKNOWN_OFFSET;
     private boolean readsCommitted;
     private boolean offsetsUnreported = true;
-    private @Nullable PartitionData result;
+    private @Nullable FetchResult result;
     private @Nullable BufferedRecords records;
     private long readOffset;
 
@@ -137,7 +134,7 @@ final class FetchSessionPartition {
     /** Starts this request's result, unless it exists, and adds the partition to {@code visitedPartitions}. */
     void openResult(List<FetchSessionPartition> visitedPartitions) {
         if (result == null) {
-            result = new PartitionData();
+            result = new FetchResult(position.partition());
             readOffset = position.fetchOffset();
             visitedPartitions.add(this);
         }
@@ -168,7 +165,7 @@ final class FetchSessionPartition {
     }
 
     int getRecordBytes() {
-        return records == null ? 0 : records.sizeInBytes();
+        return records == null ? 0 : records.getSizeBytes();
     }
 
     /** Returns whether the result has records, or has skipped gaps. */
@@ -243,14 +240,15 @@ final class FetchSessionPartition {
     void setError(Errors error) {
         markUnverified();
         if (result != null && records == null) {
-            result.setErrorCode(error.code());
+            result.error = error;
         }
     }
 
     void setDivergingEpoch(int epoch, long endOffset) {
         verified = false;
         if (result != null) {
-            result.divergingEpoch().setEpoch(epoch).setEndOffset(endOffset);
+            result.divergingEpoch = epoch;
+            result.divergingEndOffset = endOffset;
         }
     }
 
@@ -270,7 +268,7 @@ final class FetchSessionPartition {
     void setPreferredReplica(int brokerId) {
         markUnverified();
         if (result != null) {
-            result.setPreferredReadReplica(brokerId);
+            result.preferredReplicaId = brokerId;
         }
     }
 
@@ -280,9 +278,7 @@ final class FetchSessionPartition {
      */
     boolean hasFailed() {
         return result != null
-                && (result.errorCode() != Errors.NONE.code()
-                        || result.divergingEpoch().epoch() >= 0
-                        || result.preferredReadReplica() >= 0);
+                && (result.error != Errors.NONE || result.divergingEpoch >= 0 || result.preferredReplicaId >= 0);
     }
 
     /**
@@ -293,20 +289,18 @@ final class FetchSessionPartition {
      * continues the read.
      */
     @Nullable
-    PartitionData takeResult(boolean required, boolean reportsGap) {
-        PartitionData data = null;
+    FetchResult takeResult(boolean required, boolean reportsGap) {
+        FetchResult data = null;
         boolean hasOnlyGaps = records == null && hasRecords() && !hasFailed();
         if (leadingGap != null && hasOnlyGaps && (reportsGap || hasReachedEnd())) {
             records = createGapRecords(leadingGap);
         }
         if (required || offsetsUnreported || records != null || hasFailed()) {
-            data = result == null ? new PartitionData() : result;
-            // The list of aborted transactions stays empty, since the records omit their batches.
-            data.setPartitionIndex(position.partition())
-                    .setHighWatermark(highWatermark)
-                    .setLastStableOffset(lastStableOffset)
-                    .setLogStartOffset(logStartOffset)
-                    .setRecords(records == null ? MemoryRecords.EMPTY : records);
+            data = result == null ? new FetchResult(position.partition()) : result;
+            data.highWatermark = highWatermark;
+            data.lastStableOffset = lastStableOffset;
+            data.logStartOffset = logStartOffset;
+            data.records = records;
         }
         offsetsUnreported = false;
         result = null;

@@ -3,7 +3,6 @@ package io.runflat.kafka.fetch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.runflat.kafka.codec.BufferedRecords;
 import io.runflat.kafka.memory.ClientMemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +17,7 @@ final class RecordBuffer {
 
     private final ByteBufAllocator allocator;
     private final ClientMemoryBudget memory;
-    private final List<ByteBuf> ownedBuffers = new ArrayList<>();
+    private final List<ByteBuf> ownedBuffers = new ArrayList<>(1);
     private ByteBuf chunk = Unpooled.EMPTY_BUFFER;
     private int sizeBytes;
     private int copiedBytes;

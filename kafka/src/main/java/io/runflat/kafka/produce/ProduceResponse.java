@@ -1,15 +1,12 @@
 package io.runflat.kafka.produce;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.runflat.common.Checks;
 import io.runflat.kafka.codec.BodyWriter;
+import io.runflat.kafka.codec.FieldWriter;
 import io.runflat.kafka.protocol.BrokerAddress;
 import io.runflat.kafka.protocol.LeaderHint;
 import io.runflat.kafka.protocol.TopicReference;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,21 +21,23 @@ final class ProduceResponse implements BodyWriter {
     private static final int MIN_HINT_VERSION = 10;
     private static final int MIN_TOPIC_ID_VERSION = 13;
 
-    /** The most that the fields of a topic, a partition, an endpoint or the whole body take, without their strings. */
+    /** The most that the fields of a topic, a partition or the whole body take, without strings and hints. */
     private static final int MAX_FIXED_BYTES = 40;
 
     private static final int MAX_RECORD_ERROR_BYTES = 8;
-    private static final int HINT_BYTES = 2 * Integer.BYTES + 1;
+    private static final int CURRENT_LEADER_TAG = 0;
 
     private record Topic(TopicReference reference, int partitionCount) {}
 
     private final short version;
+    private final FieldWriter fields;
     private final List<Topic> topics;
     private final List<PartitionResult> results;
     private int throttleTimeMs;
 
     ProduceResponse(short version, int topicCount, int partitionCount) {
         this.version = version;
+        this.fields = version >= MIN_FLEXIBLE_VERSION ? FieldWriter.FLEXIBLE : FieldWriter.CLASSIC;
         this.topics = new ArrayList<>(topicCount);
         this.results = new ArrayList<>(partitionCount);
     }
@@ -64,19 +63,16 @@ final class ProduceResponse implements BodyWriter {
     public int computeMaxBytes() {
         int byteCount = MAX_FIXED_BYTES * (1 + topics.size() + results.size());
         for (int i = 0; i < topics.size(); i++) {
-            byteCount += countBytes(topics.get(i).reference.name());
+            byteCount += FieldWriter.countBytes(topics.get(i).reference.name());
         }
         for (int i = 0; i < results.size(); i++) {
             PartitionResult result = results.get(i);
-            byteCount += countBytes(result.errorMessage);
+            byteCount += FieldWriter.countBytes(result.errorMessage);
             for (int j = 0; j < result.recordErrors.size(); j++) {
                 byteCount += MAX_RECORD_ERROR_BYTES
-                        + countBytes(result.recordErrors.get(j).batchIndexErrorMessage());
+                        + FieldWriter.countBytes(result.recordErrors.get(j).batchIndexErrorMessage());
             }
-            if (result.hint != null) {
-                BrokerAddress leader = result.hint.leader();
-                byteCount += MAX_FIXED_BYTES + countBytes(leader.host()) + countBytes(leader.rack());
-            }
+            byteCount += FieldWriter.countHintBytes(result.hint);
         }
         return byteCount;
     }
@@ -85,16 +81,11 @@ final class ProduceResponse implements BodyWriter {
     public void writeBody(ByteBuf output) {
         Map<Integer, BrokerAddress> leaders = null;
         int resultIndex = 0;
-        writeCount(output, topics.size());
+        fields.writeCount(output, topics.size());
         for (int i = 0; i < topics.size(); i++) {
             Topic topic = topics.get(i);
-            if (version >= MIN_TOPIC_ID_VERSION) {
-                output.writeLong(topic.reference.id().getMostSignificantBits())
-                        .writeLong(topic.reference.id().getLeastSignificantBits());
-            } else {
-                writeString(output, topic.reference.name());
-            }
-            writeCount(output, topic.partitionCount);
+            fields.writeTopic(output, topic.reference, version >= MIN_TOPIC_ID_VERSION);
+            fields.writeCount(output, topic.partitionCount);
             for (int endIndex = resultIndex + topic.partitionCount; resultIndex < endIndex; resultIndex++) {
                 PartitionResult result = results.get(resultIndex);
                 LeaderHint hint = version >= MIN_HINT_VERSION ? result.hint : null;
@@ -104,14 +95,10 @@ final class ProduceResponse implements BodyWriter {
                     leaders.putIfAbsent(hint.leader().id(), hint.leader());
                 }
             }
-            writeNoTags(output);
+            fields.writeTagCount(output, 0);
         }
         output.writeInt(throttleTimeMs);
-        if (leaders == null) {
-            writeNoTags(output);
-        } else {
-            writeEndpoints(output, leaders.values());
-        }
+        fields.writeEndpoints(output, leaders == null ? List.of() : leaders.values());
     }
 
     private void writeResult(ByteBuf output, PartitionResult result, @Nullable LeaderHint hint) {
@@ -123,75 +110,17 @@ final class ProduceResponse implements BodyWriter {
             output.writeLong(result.logStartOffset);
         }
         if (version >= MIN_RECORD_ERROR_VERSION) {
-            writeCount(output, result.recordErrors.size());
+            fields.writeCount(output, result.recordErrors.size());
             for (int i = 0; i < result.recordErrors.size(); i++) {
                 BatchIndexAndErrorMessage error = result.recordErrors.get(i);
-                writeString(output.writeInt(error.batchIndex()), error.batchIndexErrorMessage());
-                writeNoTags(output);
+                fields.writeString(output.writeInt(error.batchIndex()), error.batchIndexErrorMessage());
+                fields.writeTagCount(output, 0);
             }
-            writeString(output, result.errorMessage);
+            fields.writeString(output, result.errorMessage);
         }
-        if (hint == null) {
-            writeNoTags(output);
-        } else {
-            startFirstTag(output, HINT_BYTES);
-            writeNoTags(output.writeInt(hint.leader().id()).writeInt(hint.leaderEpoch()));
+        fields.writeTagCount(output, hint == null ? 0 : 1);
+        if (hint != null) {
+            fields.writeCurrentLeader(output, CURRENT_LEADER_TAG, hint);
         }
-    }
-
-    private void writeEndpoints(ByteBuf output, Collection<BrokerAddress> brokers) {
-        ByteBuf field = Unpooled.buffer();
-        writeCount(field, brokers.size());
-        for (BrokerAddress broker : brokers) {
-            writeString(field.writeInt(broker.id()), broker.host());
-            writeString(field.writeInt(broker.port()), broker.rack());
-            writeNoTags(field);
-        }
-        startFirstTag(output, field.readableBytes());
-        output.writeBytes(field);
-    }
-
-    /** Starts a list of tagged fields that has only tag 0. */
-    private static void startFirstTag(ByteBuf output, int sizeBytes) {
-        writeVarint(output.writeByte(1).writeByte(0), sizeBytes);
-    }
-
-    private void writeNoTags(ByteBuf output) {
-        if (version >= MIN_FLEXIBLE_VERSION) {
-            output.writeByte(0);
-        }
-    }
-
-    private void writeCount(ByteBuf output, int count) {
-        if (version >= MIN_FLEXIBLE_VERSION) {
-            writeVarint(output, count + 1);
-        } else {
-            output.writeInt(count);
-        }
-    }
-
-    private void writeString(ByteBuf output, @Nullable String text) {
-        int length = text == null ? -1 : ByteBufUtil.utf8Bytes(text);
-        Checks.checkState(length <= Short.MAX_VALUE, "String is too long for the protocol: length=%s", length);
-        if (version >= MIN_FLEXIBLE_VERSION) {
-            writeVarint(output, length + 1);
-        } else {
-            output.writeShort(length);
-        }
-        if (text != null) {
-            ByteBufUtil.reserveAndWriteUtf8(output, text, length);
-        }
-    }
-
-    private static void writeVarint(ByteBuf output, int value) {
-        int remaining = value;
-        for (; remaining > 0x7f; remaining >>>= 7) {
-            output.writeByte(remaining | 0x80);
-        }
-        output.writeByte(remaining);
-    }
-
-    private static int countBytes(@Nullable String text) {
-        return text == null ? 0 : ByteBufUtil.utf8Bytes(text);
     }
 }
