@@ -3,12 +3,10 @@ package io.runflat.kafka.api;
 import static io.runflat.common.Checks.checkState;
 
 import java.util.Collection;
-import java.util.Collections;
-import java.util.EnumMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +24,10 @@ public final class ApiRegistry {
         }
     }
 
-    private final Map<ApiKeys, Api> apis = new EnumMap<>(ApiKeys.class);
+    /** By API key. */
+    private final @Nullable Api[] apis =
+            new Api[Stream.of(ApiKeys.values()).mapToInt(key -> key.id).max().orElseThrow() + 1];
+
     private final MetadataBarrier metadataBarrier;
 
     public ApiRegistry(MetadataBarrier metadataBarrier) {
@@ -58,25 +59,22 @@ public final class ApiRegistry {
                 (short) maxVersion,
                 requiresAuthentication(rule),
                 guardHandler(key, requestType, rule, handler));
-        checkState(apis.putIfAbsent(key, api) == null, "API registered twice: key=%s", key);
+        checkState(apis[key.id] == null, "API registered twice: key=%s", key);
+        apis[key.id] = api;
     }
 
     /** Passes the requests of a registered API that match {@code isVariant} to another handler, under another rule. */
     public <Q extends ApiMessage> void registerVariant(
             ApiKeys key, Class<Q> requestType, Predicate<Q> isVariant, AccessRule<Q> rule, ApiHandler<Q> handler) {
-        Api api = Objects.requireNonNull(apis.get(key), key.name);
+        Api api = Objects.requireNonNull(apis[key.id], key.name);
         BiConsumer<ApiMessage, RequestContext> variantHandler = guardHandler(key, requestType, rule, handler);
-        apis.put(
+        apis[key.id] = new Api(
                 key,
-                new Api(
-                        key,
-                        api.minVersion(),
-                        api.maxVersion(),
-                        api.requiresAuthentication(),
-                        (request, context) -> (isVariant.test(requestType.cast(request))
-                                        ? variantHandler
-                                        : api.handler())
-                                .accept(request, context)));
+                api.minVersion(),
+                api.maxVersion(),
+                api.requiresAuthentication(),
+                (request, context) -> (isVariant.test(requestType.cast(request)) ? variantHandler : api.handler())
+                        .accept(request, context));
     }
 
     private static boolean requiresAuthentication(AccessRule<?> rule) {
@@ -87,7 +85,7 @@ public final class ApiRegistry {
             ApiKeys key, Class<Q> requestType, AccessRule<Q> rule, ApiHandler<Q> handler) {
         ApiHandler<Q> guardedHandler = rule.guardHandler(handler);
         return (request, context) -> {
-            Runnable step = () -> guardedHandler.handleRequest(requestType.cast(request), context);
+            Runnable step = new HandlerCall<>(guardedHandler, requestType.cast(request), context);
             if (requiresAuthentication(rule)) {
                 metadataBarrier.admitRequest(key, request, context, step);
             } else {
@@ -102,11 +100,19 @@ public final class ApiRegistry {
     }
 
     public @Nullable Api findApi(short apiKey) {
-        return ApiKeys.hasId(apiKey) ? apis.get(ApiKeys.forId(apiKey)) : null;
+        return apiKey >= 0 && apiKey < apis.length ? apis[apiKey] : null;
     }
 
     /** In API key order. */
     public Collection<Api> getApis() {
-        return Collections.unmodifiableCollection(apis.values());
+        return Stream.of(apis).filter(Objects::nonNull).toList();
+    }
+
+    private record HandlerCall<Q extends ApiMessage>(ApiHandler<Q> handler, Q request, RequestContext context)
+            implements Runnable {
+        @Override
+        public void run() {
+            handler.handleRequest(request, context);
+        }
     }
 }

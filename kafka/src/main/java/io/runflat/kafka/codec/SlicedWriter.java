@@ -2,6 +2,7 @@ package io.runflat.kafka.codec;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class SlicedWriter {
     private static final int SLICE_BYTES = 512 * 1024;
 
-    private record Segment(ByteBuf buffer, @Nullable Runnable onSent) {}
+    private record Segment(ByteBuf buffer, @Nullable ChannelFutureListener onSent) {}
 
     private final Channel channel;
     private final Executor flow;
@@ -31,7 +32,7 @@ public final class SlicedWriter {
     /**
      * Takes ownership of {@code buffer}. {@code onSent} runs when the socket has accepted it or the channel has closed.
      */
-    public void writeSegment(ByteBuf buffer, @Nullable Runnable onSent) {
+    public void writeSegment(ByteBuf buffer, @Nullable ChannelFutureListener onSent) {
         if (!waitingForSlice && buffer.readableBytes() <= SLICE_BYTES - sliceBytes) {
             sliceBytes += buffer.readableBytes();
             writeBuffer(buffer, onSent);
@@ -41,7 +42,7 @@ public final class SlicedWriter {
             waitingForSlice = true;
             ByteBuf start = buffer.readRetainedSlice(SLICE_BYTES - sliceBytes);
             segments.addFirst(new Segment(buffer, onSent));
-            writeBuffer(start, () -> flow.execute(this::writeNextSlice));
+            writeBuffer(start, _ -> flow.execute(this::writeNextSlice));
         }
     }
 
@@ -71,11 +72,11 @@ public final class SlicedWriter {
         flushSlice();
     }
 
-    private void writeBuffer(ByteBuf buffer, @Nullable Runnable onSent) {
+    private void writeBuffer(ByteBuf buffer, @Nullable ChannelFutureListener onSent) {
         if (onSent == null) {
             channel.write(buffer, channel.voidPromise());
         } else {
-            channel.write(buffer).addListener(_ -> onSent.run());
+            channel.write(buffer).addListener(onSent);
         }
     }
 }

@@ -34,7 +34,7 @@ final class ClientProbe {
     void writeFirstByte() {
         if (!firstByteWritten) {
             firstByteWritten = true;
-            writer.writeSegment(channel.alloc().directBuffer(1).writeByte(0), this::recordOutput);
+            writer.writeSegment(channel.alloc().directBuffer(1).writeByte(0), _ -> recordOutput());
             writer.flushSlice();
         }
     }

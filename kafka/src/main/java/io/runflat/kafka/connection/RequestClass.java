@@ -22,13 +22,16 @@ enum RequestClass {
     /** Like {@link #QUERY}, but the handler always runs on a worker. */
     ADMIN;
 
+    /** The two frequent APIs avoid the hash table of {@link ApiKeys}. */
     static RequestClass classifyApi(short apiKey) {
+        if (apiKey == ApiKeys.PRODUCE.id || apiKey == ApiKeys.FETCH.id) {
+            return apiKey == ApiKeys.PRODUCE.id ? PRODUCE : FETCH;
+        }
+
         if (!ApiKeys.hasId(apiKey)) {
             return PROPORTIONAL;
         }
         return switch (ApiKeys.forId(apiKey)) {
-            case PRODUCE -> PRODUCE;
-            case FETCH -> FETCH;
             case SASL_HANDSHAKE, SASL_AUTHENTICATE -> SASL;
             case API_VERSIONS,
                     INIT_PRODUCER_ID,

@@ -270,7 +270,7 @@ final class RequestDispatcher {
             connection.releaseFrame(frame);
         }
         responses.addResponse(response);
-        Runnable handler = () -> decoded.api().handler().accept(decoded.body(), request);
+        Runnable handler = new HandlerCall(decoded, request);
         if (requestClass.runsOnWorker(isLarge)) {
             suspended = true;
             request.runOnWorker(handler);
@@ -333,6 +333,13 @@ final class RequestDispatcher {
         if (pendingFrame != null) {
             connection.releaseFrame(pendingFrame);
             pendingFrame = null;
+        }
+    }
+
+    private record HandlerCall(DecodedRequest decoded, InFlightRequest request) implements Runnable {
+        @Override
+        public void run() {
+            decoded.api().handler().accept(decoded.body(), request);
         }
     }
 }

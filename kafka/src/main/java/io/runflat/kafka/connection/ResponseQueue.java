@@ -4,6 +4,8 @@ import static io.runflat.common.Checks.checkState;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.runflat.common.EventLoop;
 import io.runflat.common.ScheduledTask;
 import io.runflat.kafka.codec.SlicedWriter;
@@ -278,8 +280,7 @@ final class ResponseQueue {
         for (int i = 0; i < segments.size() - 1; i++) {
             writer.writeSegment(segments.get(i), null);
         }
-        int sizeBytes = outcome.sizeBytes();
-        writer.writeSegment(segments.getLast(), () -> onResponseSent(pool, sizeBytes));
+        writer.writeSegment(segments.getLast(), new SendListener(this, pool, outcome.sizeBytes()));
     }
 
     private void onResponseSent(Pool pool, int sizeBytes) {
@@ -306,5 +307,12 @@ final class ResponseQueue {
         outcome.segments().forEach(ByteBuf::release);
         addUnsentBytes(response.getRequestClass().getResponsePool(), -outcome.sizeBytes());
         return true;
+    }
+
+    private record SendListener(ResponseQueue queue, Pool pool, int sizeBytes) implements ChannelFutureListener {
+        @Override
+        public void operationComplete(ChannelFuture future) {
+            queue.onResponseSent(pool, sizeBytes);
+        }
     }
 }

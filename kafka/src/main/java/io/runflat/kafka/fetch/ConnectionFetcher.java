@@ -34,6 +34,8 @@ final class ConnectionFetcher {
     private final Shards shards;
     private final ClientMemoryBudget sessionMemory;
     private final ClientMemoryBudget responseMemory;
+    private final Runnable finishTask = this::finishOperation;
+    private final Runnable successorTask = this::endLongPoll;
     private @Nullable FetchSession session;
     private int lastSessionId;
     private int sessionId = FetchMetadata.INVALID_SESSION_ID;
@@ -102,8 +104,8 @@ final class ConnectionFetcher {
             usesTopicIds = request.getVersion() >= FetchResponse.MIN_TOPIC_ID_VERSION;
         }
         expectedEpoch = FetchMetadata.nextEpoch(data.sessionEpoch());
-        request.setWriteListener(() -> finishOperation(cached));
-        request.setSuccessorListener(this::endLongPoll);
+        request.setWriteListener(cached ? finishTask : this::closeUncachedSession);
+        request.setSuccessorListener(successorTask);
         long quotaBytes = connection.getSession().admitFetch(request.getClientId());
         data.setMaxBytes((int) Math.min(data.maxBytes(), quotaBytes));
         boolean isThrottled = quotaBytes == 0;
@@ -177,11 +179,13 @@ final class ConnectionFetcher {
         });
     }
 
-    private void finishOperation(boolean cached) {
+    private void finishOperation() {
         operation = null;
-        if (!cached) {
-            closeSession();
-        }
+    }
+
+    private void closeUncachedSession() {
+        finishOperation();
+        closeSession();
     }
 
     /** A timer outlives its request and is then reused, so a busy consumer does not schedule one per request. */

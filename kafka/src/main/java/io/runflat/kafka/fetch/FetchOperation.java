@@ -112,9 +112,8 @@ final class FetchOperation {
 
     /** Called on the connection's loop. */
     void startReading() {
-        int ownIndex = connection.getShard().getIndex();
         connection.runOnShard(
-                connection.getShard(), () -> startPass(ownIndex, ownIndex + session.getFirstShardIndex()));
+                connection.getShard(), new FirstPass(this, connection.getShard().getIndex()));
     }
 
     /** Called on the loop of {@code shardIndex} by the thread that took this operation from the session. */
@@ -214,7 +213,7 @@ final class FetchOperation {
     }
 
     private void scheduleVisit(int shardIndex) {
-        readers.get(shardIndex).getPassFlow().execute(() -> visitShard(shardIndex));
+        readers.get(shardIndex).getPassFlow().execute(new Visit(this, shardIndex));
     }
 
     private void visitShard(int shardIndex) {
@@ -344,5 +343,19 @@ final class FetchOperation {
             case MAX_WAIT -> sizeBytes > 0 || !diskReadPending;
             case FINAL -> true;
         };
+    }
+
+    private record FirstPass(FetchOperation operation, int shardIndex) implements Runnable {
+        @Override
+        public void run() {
+            operation.startPass(shardIndex, shardIndex + operation.session.getFirstShardIndex());
+        }
+    }
+
+    private record Visit(FetchOperation operation, int shardIndex) implements Runnable {
+        @Override
+        public void run() {
+            operation.visitShard(shardIndex);
+        }
     }
 }

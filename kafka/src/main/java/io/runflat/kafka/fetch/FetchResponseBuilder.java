@@ -46,13 +46,7 @@ final class FetchResponseBuilder {
                 incremental ? session.getVisitedPartitions() : session.getPartitions();
         // Without a cached session, only the client's fetch offset can retain the progress over gaps.
         boolean reportsGaps = !isSessionCached && !hasRecords;
-        Runnable step = () -> {
-            try {
-                encodeResponse(partitions, session, reportsGaps);
-            } finally {
-                buffers.forEach(RecordBuffer::releaseBuffers);
-            }
-        };
+        Runnable step = new Encoding(this, partitions, session, reportsGaps, buffers);
         if (partitions.size() > FetchOperation.MAX_INLINE_PARTITION_COUNT) {
             context.runOnWorker(step);
         } else {
@@ -122,6 +116,23 @@ final class FetchResponseBuilder {
             result.preferredReplicaId = hint.leader().id();
         } else {
             partition.recordRejection();
+        }
+    }
+
+    private record Encoding(
+            FetchResponseBuilder builder,
+            Collection<FetchSessionPartition> partitions,
+            FetchSession session,
+            boolean reportsGaps,
+            List<RecordBuffer> buffers)
+            implements Runnable {
+        @Override
+        public void run() {
+            try {
+                builder.encodeResponse(partitions, session, reportsGaps);
+            } finally {
+                buffers.forEach(RecordBuffer::releaseBuffers);
+            }
         }
     }
 }

@@ -148,8 +148,8 @@ final class ShardReader {
                 skipped.add(subscription);
             }
         }
-        if (!closed) {
-            skipped.reversed().forEach(readyQueue::addFirst);
+        while (!closed && !skipped.isEmpty()) {
+            readyQueue.addFirst(skipped.removeLast());
         }
         skipped.clear();
         unreadCount = 0;

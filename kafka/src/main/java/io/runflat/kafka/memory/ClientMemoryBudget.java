@@ -29,7 +29,12 @@ public final class ClientMemoryBudget {
 
     /** Adds {@code byteCount} unless {@code thresholdBytes} are already in use. */
     boolean tryAddBytes(long byteCount, long thresholdBytes) {
-        return usedBytes.getAndUpdate(used -> used < thresholdBytes ? used + byteCount : used) < thresholdBytes;
+        for (long used = usedBytes.get(); used < thresholdBytes; used = usedBytes.get()) {
+            if (usedBytes.compareAndSet(used, used + byteCount)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public void releaseBytes(long byteCount) {

@@ -110,7 +110,7 @@ final class ProducePipeline {
                 operation.addPart();
                 ValidationQueue queue = queues.get(shardIndex);
                 if (shardIndex == ownIndex) {
-                    connection.runOnShard(queue.getShard(), () -> queue.addAppend(append));
+                    connection.runOnShard(queue.getShard(), append);
                 } else {
                     queue.submitAppend(append);
                 }

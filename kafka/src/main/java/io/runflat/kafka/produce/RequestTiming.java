@@ -3,11 +3,12 @@ package io.runflat.kafka.produce;
 import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.ClientProfile;
 import io.runflat.replication.RejectionHistory;
+import java.util.function.LongSupplier;
 
 /**
  * All that a connection's rejections keep of a Produce request, so that they retain none of its content. Thread-safe.
  */
-final class RequestTiming {
+final class RequestTiming implements LongSupplier {
     private final ProducerConnection producer;
     private final long arrivalTimeMs;
     private final int clientTimeoutMs;
@@ -33,6 +34,12 @@ final class RequestTiming {
         return responseTimeMs;
     }
 
+    /** Returns {@link #getResponseTimeMs}. */
+    @Override
+    public long getAsLong() {
+        return responseTimeMs;
+    }
+
     boolean reversesRetries() {
         return profile.reversesRetries();
     }
@@ -50,6 +57,6 @@ final class RequestTiming {
                 arrivalTimeMs,
                 clientTimeoutMs,
                 metadataVersion,
-                this::getResponseTimeMs);
+                this);
     }
 }

@@ -26,7 +26,7 @@ import org.apache.kafka.common.requests.ApiError;
 import org.jspecify.annotations.Nullable;
 
 /** The batches of one request for one shard. Ownership passes between threads with the tasks that process it. */
-final class ShardAppend {
+final class ShardAppend implements Runnable {
     /** About a millisecond of gzip, the slowest codec. */
     private static final int MAX_INLINE_DECOMPRESSED_BYTES = 256 * 1024;
 
@@ -82,6 +82,12 @@ final class ShardAppend {
         batchBytes += length;
         batches.add(batch);
         return batch;
+    }
+
+    /** Adds these batches to their queue. Runs on its shard. */
+    @Override
+    public void run() {
+        queue.addAppend(this);
     }
 
     /** Called before a wait. A small frame would pin its whole read buffer, of which only the frame is charged. */

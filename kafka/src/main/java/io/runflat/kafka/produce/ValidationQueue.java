@@ -46,7 +46,7 @@ final class ValidationQueue {
 
     /** Like {@link #addAppend}, from another loop. */
     void submitAppend(ShardAppend append) {
-        shardFlow.execute(() -> addAppend(append));
+        shardFlow.execute(append);
     }
 
     void addAppend(ShardAppend append) {

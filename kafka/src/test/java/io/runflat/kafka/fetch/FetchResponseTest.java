@@ -11,7 +11,6 @@ import io.runflat.kafka.protocol.LeaderHint;
 import io.runflat.kafka.protocol.TopicReference;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.apache.kafka.common.Uuid;

@@ -137,7 +137,12 @@ final class FollowerStreams {
      * Returns whether enough members are subscribed on responsive connections; see {@link ReplicaSet#isConfirmedBy}.
      */
     boolean isFollowedByIsr() {
-        return isConfirmedBy(ReplicationSender::hasRecentResponse);
+        return replicaSet.isConfirmedBy(new ResponseCheck() {
+            @Override
+            boolean hasResponded(ReplicationSender sender) {
+                return sender.hasRecentResponse();
+            }
+        });
     }
 
     /**
@@ -148,7 +153,13 @@ final class FollowerStreams {
         if (hasConfirmedTime && confirmedTimeNanos - timeNanos >= 0) {
             return true;
         }
-        if (!isConfirmedBy(sender -> sender.requireResponseAfter(timeNanos))) {
+        ResponseCheck check = new ResponseCheck() {
+            @Override
+            boolean hasResponded(ReplicationSender sender) {
+                return sender.requireResponseAfter(timeNanos);
+            }
+        };
+        if (!replicaSet.isConfirmedBy(check)) {
             return false;
         }
         recordConfirmedTime(timeNanos);
@@ -166,13 +177,13 @@ final class FollowerStreams {
         confirmedTimeNanos = timeNanos + marginNanos;
     }
 
-    private boolean isConfirmedBy(Predicate<ReplicationSender> hasResponded) {
-        return replicaSet.isConfirmedBy(member -> {
-            OutboundStream stream = findStream(member);
-            return stream != null
-                    ? hasResponded.test(stream.getSender())
-                    : member.brokerId == replica.getShard().getBrokerId();
-        });
+    boolean hasConfirmationRequest() {
+        for (int index = 0; index < streams.size(); index++) {
+            if (streams.get(index).hasConfirmationRequest()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns whether a request remains open. */
@@ -220,5 +231,18 @@ final class FollowerStreams {
         }
         ReplicationSender sender = senders.findLiveSender(follower.brokerId);
         return sender != null && sender.getIdleTimeMs() > sender.getLagTimeoutMs() ? sender : null;
+    }
+
+    /** Accepts the leader itself, and each follower whose connection has the required response. */
+    private abstract class ResponseCheck implements Predicate<ReplicaProgress> {
+        abstract boolean hasResponded(ReplicationSender sender);
+
+        @Override
+        public boolean test(ReplicaProgress member) {
+            OutboundStream stream = findStream(member);
+            return stream != null
+                    ? hasResponded(stream.getSender())
+                    : member.brokerId == replica.getShard().getBrokerId();
+        }
     }
 }

@@ -335,8 +335,9 @@ public final class Leader implements OutboundStream.Listener {
      * remains open.
      */
     private boolean respondToConfirmationRequests() {
-        return streams.respondToConfirmationRequests(
-                timeNanos -> epochMarkerCommitted && confirmAfter(computeConfirmationTimeNanos(timeNanos)));
+        return streams.hasConfirmationRequest()
+                && streams.respondToConfirmationRequests(
+                        timeNanos -> epochMarkerCommitted && confirmAfter(computeConfirmationTimeNanos(timeNanos)));
     }
 
     private void checkConfirmations() {

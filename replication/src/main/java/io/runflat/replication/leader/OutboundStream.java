@@ -3,6 +3,7 @@ package io.runflat.replication.leader;
 import static io.runflat.replication.leader.ReplicationSender.MAX_CHUNK_BYTES;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.BatchSink;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
@@ -154,6 +155,10 @@ final class OutboundStream implements ReplicationSender.Stream {
     public void onConfirmationRequest(long receiveNanos) {
         confirmationRequestNanos = receiveNanos;
         listener.onConfirmationRequest();
+    }
+
+    boolean hasConfirmationRequest() {
+        return confirmationRequestNanos != null;
     }
 
     /**
@@ -369,15 +374,7 @@ final class OutboundStream implements ReplicationSender.Stream {
             // skip.
             status = ReadStatus.FAILED;
         } else if (sentOffset < endOffset && maxBytes > 0) {
-            status = log.read(sentOffset, endOffset, maxBytes, true, (source, index, length, nextOffset) -> {
-                if (sender.needsFragments(length)) {
-                    atLargeBatch = true;
-                    sender.getFragments().offerBatch(id, source, index, length);
-                } else {
-                    message.writeBytes(source, index, length);
-                    sentOffset = nextOffset;
-                }
-            });
+            status = log.read(sentOffset, endOffset, maxBytes, true, new DataSink(message));
         }
         LeaderMessages.finishData(message, batchesIndex);
         if (status == ReadStatus.LOST && TailJoinPolicy.hasLostTransactions(log, sentOffset)) {
@@ -414,5 +411,24 @@ final class OutboundStream implements ReplicationSender.Stream {
     private boolean hasBacklog(ReadStatus status) {
         backlogChunkCount = sentOffset < log.getCommittedOffset() ? backlogChunkCount + 1 : 0;
         return status != ReadStatus.OK || backlogChunkCount > MAX_LIVE_BACKLOG_CHUNKS;
+    }
+
+    private final class DataSink implements BatchSink {
+        private final ByteBuf message;
+
+        DataSink(ByteBuf message) {
+            this.message = message;
+        }
+
+        @Override
+        public void acceptBatches(ByteBuf source, int index, int length, long endOffset) {
+            if (sender.needsFragments(length)) {
+                atLargeBatch = true;
+                sender.getFragments().offerBatch(id, source, index, length);
+            } else {
+                message.writeBytes(source, index, length);
+                sentOffset = endOffset;
+            }
+        }
     }
 }

@@ -39,18 +39,7 @@ final class MultiplexedConnection implements Connection {
 
     /** Takes ownership of {@code message}. */
     void deliverMessage(ByteBuf message) {
-        loop.execute(() -> {
-            try {
-                if (!closed && listener != null) {
-                    listener.onMessage(message);
-                }
-            } catch (MalformedDataException e) {
-                LOG.warn("Closing a multiplexed connection: {}", e.getMessage());
-                closeWithCallback(CloseCause.FAILED);
-            } finally {
-                message.release();
-            }
-        });
+        loop.execute(new Delivery(message));
     }
 
     void deliverEvent(Consumer<ConnectionListener> event) {
@@ -106,6 +95,28 @@ final class MultiplexedConnection implements Connection {
         if (!closed) {
             closed = true;
             socket.closeConnection(id);
+        }
+    }
+
+    private final class Delivery implements Runnable {
+        private final ByteBuf message;
+
+        Delivery(ByteBuf message) {
+            this.message = message;
+        }
+
+        @Override
+        public void run() {
+            try {
+                if (!closed && listener != null) {
+                    listener.onMessage(message);
+                }
+            } catch (MalformedDataException e) {
+                LOG.warn("Closing a multiplexed connection: {}", e.getMessage());
+                closeWithCallback(CloseCause.FAILED);
+            } finally {
+                message.release();
+            }
         }
     }
 }

@@ -109,7 +109,7 @@ final class SharedSocket implements ConnectionListener {
 
     /** Thread-safe. */
     void sendData(int connectionId, ByteBuf message) {
-        loop.execute(() -> writeMessage(message, connectionId, DATA));
+        loop.execute(new DataWrite(this, connectionId, message));
     }
 
     /** Thread-safe. */
@@ -206,5 +206,12 @@ final class SharedSocket implements ConnectionListener {
         retireAction.accept(this);
         connections.values().forEach(connection -> connection.reportClose(cause));
         connections.clear();
+    }
+
+    private record DataWrite(SharedSocket socket, int connectionId, ByteBuf message) implements Runnable {
+        @Override
+        public void run() {
+            socket.writeMessage(message, connectionId, DATA);
+        }
     }
 }

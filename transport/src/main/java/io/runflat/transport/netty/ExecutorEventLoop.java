@@ -11,6 +11,7 @@ import java.lang.Thread.UncaughtExceptionHandler;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Adapts a single-threaded Netty executor. A closed loop drops tasks, so loops can be closed in any order. */
 public abstract sealed class ExecutorEventLoop implements EventLoop, AutoCloseable
@@ -37,7 +38,7 @@ public abstract sealed class ExecutorEventLoop implements EventLoop, AutoCloseab
     @Override
     public final void execute(Runnable task) {
         try {
-            executor.execute(() -> runTask(task));
+            executor.execute(guardTask(task));
         } catch (RejectedExecutionException _) {
             // The queue has no limit, so the loop is closed.
         }
@@ -45,12 +46,13 @@ public abstract sealed class ExecutorEventLoop implements EventLoop, AutoCloseab
 
     @Override
     public final ScheduledTask scheduleNanos(long delayNanos, Runnable task) {
+        GuardedTask timer = new GuardedTask(task);
         try {
-            Future<?> future = executor.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
-            return () -> future.cancel(false);
+            timer.future = executor.schedule(timer, delayNanos, TimeUnit.NANOSECONDS);
         } catch (RejectedExecutionException _) {
-            return () -> {};
+            // The loop is closed.
         }
+        return timer;
     }
 
     @Override
@@ -74,11 +76,36 @@ public abstract sealed class ExecutorEventLoop implements EventLoop, AutoCloseab
         executor.shutdownGracefully(0, CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS).awaitUninterruptibly(CLOSE_TIMEOUT_MS);
     }
 
-    final void runTask(Runnable task) {
-        try {
-            task.run();
-        } catch (Throwable error) {
-            reportFatalError(error);
+    /** Returns a task that reports an exception of {@code task} as fatal. */
+    final Runnable guardTask(Runnable task) {
+        return new GuardedTask(task);
+    }
+
+    private final class GuardedTask implements Runnable, ScheduledTask {
+        private final Runnable task;
+
+        /** Null unless this is a timer of an open loop. */
+        private volatile @Nullable Future<?> future;
+
+        GuardedTask(Runnable task) {
+            this.task = task;
+        }
+
+        @Override
+        public void cancel() {
+            Future<?> scheduled = future;
+            if (scheduled != null) {
+                scheduled.cancel(false);
+            }
+        }
+
+        @Override
+        public void run() {
+            try {
+                task.run();
+            } catch (Throwable error) {
+                reportFatalError(error);
+            }
         }
     }
 }

@@ -52,7 +52,7 @@ public final class NettyEventLoop extends ExecutorEventLoop {
     @Override
     public void executeAtCycleEnd(Runnable task) {
         assert nettyLoop.inEventLoop();
-        nettyLoop.addCycleEndTask(() -> runTask(task));
+        nettyLoop.addCycleEndTask(guardTask(task));
     }
 
     /** Returns the CPU time of all loops that were started with this one, divided by the threads that they may use. */
