@@ -78,7 +78,7 @@ final class TestProducer {
         return startRequest(
                 brokerId,
                 new RegisterParticipant(
-                        transactionalId, epoch.producerId(), epoch.epoch(), partitionId, 0, isV2, acceptsGrant));
+                        transactionalId, epoch.producerId(), epoch.epoch(), partitionId, isV2, acceptsGrant));
     }
 
     TransactionResponse registerParticipant(PartitionId partitionId, boolean acceptsGrant) {
@@ -87,7 +87,7 @@ final class TestProducer {
 
     Status queryTransaction(int brokerId, ProducerEpoch producer, PartitionId partitionId) {
         return cluster.awaitResult(startRequest(
-                        brokerId, new QueryTransaction(producer.producerId(), producer.epoch(), partitionId, 0, false)))
+                        brokerId, new QueryTransaction(producer.producerId(), producer.epoch(), partitionId, false)))
                 .status();
     }
 

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class DecisionDelivery {
     /** One entry records the acknowledgments of this period. A new coordinator repeats the unrecorded decisions. */
     private static final long RECORD_DELAY_MS = 100;
+
+    /** Keeps an entry far below the size limit. */
+    private static final int MAX_RECORDED_COUNT = 10_000;
 
     private static final long DELETION_CHECK_INTERVAL_MS = 1_000;
 
@@ -185,8 +189,13 @@ final class DecisionDelivery {
             scheduleRecord();
             return;
         }
-        Map<PartitionId, Long> numbers = Map.copyOf(unrecordedNumbers);
-        unrecordedNumbers.clear();
+        Map<PartitionId, Long> numbers = unrecordedNumbers.entrySet().stream()
+                .limit(MAX_RECORDED_COUNT)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        unrecordedNumbers.keySet().removeAll(numbers.keySet());
+        if (!unrecordedNumbers.isEmpty()) {
+            scheduleRecord();
+        }
         StoredProducer stored = context.getStore().getTransactions().findProducer(transactionalId);
         context.writeChange(transactionalId, stored, new DecisionsDelivered(numbers), error -> {
             if (error != CoordinatorError.NONE) {

@@ -135,16 +135,16 @@ final class LiveProducer {
         if (stored.isOngoing() && timeoutTask == null) {
             timeoutNumber = stored.getNumber();
             timeoutTask = context.getLoop().scheduleNanos(Math.max(0, activity.getRemainingNanos(stored)), () -> {
+                CodeProbes.recordHit("groups.transaction_timed_out");
+                LOG.info(
+                        "Aborting the transaction of transactional ID {} after transaction.timeout.ms={}",
+                        transactionalId,
+                        stored.getTimeoutMs());
                 isTimedOut = true;
                 scheduleEvaluation();
             });
         }
         if (isTimedOut && !isAborting) {
-            CodeProbes.recordHit("groups.transaction_timed_out");
-            LOG.info(
-                    "Aborting the transaction of transactional ID {} after transaction.timeout.ms={}",
-                    transactionalId,
-                    stored.getTimeoutMs());
             writeAbort(stored, new TransactionDecided(Outcome.FORCED_ABORT, context.allocateProducerId()));
         }
     }

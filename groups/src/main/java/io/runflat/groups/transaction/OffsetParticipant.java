@@ -89,12 +89,7 @@ public final class OffsetParticipant {
         return context.repeatRequest(
                 new PartitionId(
                         participant.topicId(), TransactionalProducerIds.getCoordinatorIndex(producer.producerId())),
-                new QueryTransaction(
-                        producer.producerId(),
-                        producer.epoch(),
-                        participant,
-                        context.shard().getImage().version(),
-                        /* abortsOngoing= */ false),
+                new QueryTransaction(producer.producerId(), producer.epoch(), participant, /* abortsOngoing= */ false),
                 response -> {
                     queries.remove(transaction);
                     if (response.status() == Status.ORPHANED

@@ -53,7 +53,6 @@ public final class TransactionalCommit {
                     request.producer().producerId(),
                     request.producer().epoch(),
                     context.partition().getId(),
-                    context.shard().getImage().version(),
                     request.canAdd(),
                     acceptsGrant);
             commit.tasks.add(context.repeatRequest(coordinatorId, registration, commit::handleResponse));

@@ -157,12 +157,7 @@ public final class Participant {
         if (coordinator == null || queries.containsKey(key)) {
             return;
         }
-        QueryTransaction query = new QueryTransaction(
-                open.producerId(),
-                open.epoch(),
-                replica.getId(),
-                shard.getImage().version(),
-                abortsOngoing);
+        QueryTransaction query = new QueryTransaction(open.producerId(), open.epoch(), replica.getId(), abortsOngoing);
         queries.put(key, channel.repeatRequest(coordinator, query, response -> {
             if (response.status() == Status.ORPHANED) {
                 abortOrphan(open);

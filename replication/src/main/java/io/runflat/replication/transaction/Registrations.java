@@ -115,7 +115,6 @@ public final class Registrations {
                 registration.key.producerId(),
                 registration.key.producerEpoch(),
                 replica.getId(),
-                replica.getShard().getImage().version(),
                 registration.key.client().expectsRegistration(),
                 acceptsGrant);
     }

@@ -20,7 +20,6 @@ public sealed interface TransactionRequest {
      * {@code FENCED}, {@code UNKNOWN_PRODUCER} or {@code NOT_IN_TRANSACTION}.
      *
      * @param transactionalId the ID that the client is authorized to use
-     * @param metadataVersion a version in which the participant exists
      * @param canAdd whether the client expects the broker to add the participant (V2), or has added it itself (V1)
      * @param acceptsGrant whether the coordinator may respond {@code GRANTED} at once, from memory. If not, it responds
      *     after the commit
@@ -31,7 +30,6 @@ public sealed interface TransactionRequest {
             long producerId,
             short producerEpoch,
             PartitionId participant,
-            long metadataVersion,
             boolean canAdd,
             boolean acceptsGrant)
             implements TransactionRequest {}
@@ -44,8 +42,7 @@ public sealed interface TransactionRequest {
      *     first aborts it as it does after a timeout
      */
     @WireTag(1)
-    record QueryTransaction(
-            long producerId, short producerEpoch, PartitionId participant, long metadataVersion, boolean abortsOngoing)
+    record QueryTransaction(long producerId, short producerEpoch, PartitionId participant, boolean abortsOngoing)
             implements TransactionRequest {}
 
     /**
