@@ -1,5 +1,6 @@
 /*
- * Kafka transactions. NOT BUILT: journal/decisions/transactions-design.md has the design and its rules.
+ * Kafka transactions. The classes of groups.transaction and replication.transaction follow it.
+ * journal/decisions/transactions-design.md has the design and its rules.
  *
  * One transactional ID. A sent message stays deliverable forever, which covers loss, duplication and reordering.
  * Coordinator entries are validated when applied, so a coordinator failover appears as lost writes, stale grants
