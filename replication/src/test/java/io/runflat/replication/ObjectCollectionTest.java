@@ -105,6 +105,14 @@ class ObjectCollectionTest {
         assertThat(listKeys()).isEqualTo(uploadedKeys);
     }
 
+    @Test
+    void reportsAMissingObjectWithoutARead() {
+        advanceLogStart(uploadedKeys.getFirst().endOffset());
+        assertThat(leader.getDamagedObjectCount()).isZero();
+        store.getObjects().remove(DATA_PREFIX + uploadedKeys.get(2).formatName());
+        cluster.waitUntil(() -> leader.getDamagedObjectCount() > 0);
+    }
+
     private void advanceLogStart(long offset) {
         leader.execute(() -> leader.getPartition().advanceLogStartOffset(offset, 1_000, _ -> {}));
         cluster.scheduler.runForMs(2 * SWEEP_INTERVAL_MS);

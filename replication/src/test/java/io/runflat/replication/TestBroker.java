@@ -119,6 +119,7 @@ final class TestBroker {
     SimulatedEventLoop compactionLoop;
     private ReplicaManager manager;
     private SimulatedObjectStore objectStore;
+    private RemoteStorage remote;
 
     static final class AppendResult {
         PartitionError error;
@@ -184,7 +185,7 @@ final class TestBroker {
     /** Also applies to later starts. */
     void connectObjectStore(SimulatedObjectStore store) {
         objectStore = store;
-        RemoteStorage remote = new RemoteStorage(
+        remote = new RemoteStorage(
                 store.createClient(process),
                 RemoteConfig.SMALL,
                 process.createLoop("remote"),
@@ -194,6 +195,10 @@ final class TestBroker {
         remote.getClient().setCluster("cluster", 1, 1L);
         scheduler.runUntilComplete(remote.getClient().putMarker(StoreClient.formatIdentityKey(1)));
         manager.setRemoteStores(remote::createShard);
+    }
+
+    long getDamagedObjectCount() {
+        return remote.getClient().getDamageCount();
     }
 
     long getUploadBacklogBytes() {

@@ -70,6 +70,9 @@ public interface RemoteLog {
      */
     void sweepObjects(Function<ObjectKey, Verdict> rule, Consumer<Boolean> callback);
 
+    /** Logs and counts that no listed object has {@code offset}. */
+    void reportMissingObject(long offset);
+
     /** Stops the calls of the read listener. */
     void close();
 }

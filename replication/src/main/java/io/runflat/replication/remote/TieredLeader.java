@@ -11,12 +11,14 @@ public final class TieredLeader {
     private final LogUploader uploader;
     private final RemoteRetention retention;
     private final ObjectCollector collector;
+    private final ObjectAudit audit;
 
     public TieredLeader(ReplicaState replica, Leader leader, RemoteLog remoteLog) {
         this.remoteRanges = replica.getLog().getRanges().getRemote();
         this.uploader = new LogUploader(replica, remoteLog);
         this.retention = new RemoteRetention(replica, remoteLog);
         this.collector = new ObjectCollector(replica, leader, remoteLog);
+        this.audit = new ObjectAudit(replica, remoteLog);
         remoteRanges.setCheckListener(this::runChecks);
         uploader.onPartitionEpochChanged();
     }
@@ -30,11 +32,13 @@ public final class TieredLeader {
         uploader.stop();
         retention.stop();
         collector.stop();
+        audit.stop();
     }
 
     private void runChecks() {
         uploader.checkBacklog();
         retention.checkRetention();
         collector.checkGarbage();
+        audit.checkObjects();
     }
 }

@@ -137,7 +137,7 @@ enum Metric {
             BROKER, COUNTER, "Requests to the object store: `put`, `get`, `list` or `delete`.", "operation"),
     REMOTE_FAILED_REQUESTS_TOTAL(BROKER, COUNTER, "Those that failed.", "operation"),
     REMOTE_TRANSFERRED_BYTES_TOTAL(BROKER, COUNTER, "Their bytes. Each upload is also read back.", "operation"),
-    REMOTE_DAMAGED_READS_TOTAL(BROKER, COUNTER, "Reads that found an object missing or corrupt."),
+    REMOTE_DAMAGED_READS_TOTAL(BROKER, COUNTER, "Reads and daily listings that found an object missing or corrupt."),
     REMOTE_MEMORY_BYTES(BROKER, GAUGE, "Memory that is reserved for `reads` and `uploads`.", "use"),
     COMPACTION_PASSES_TOTAL(
             BROKER,

@@ -188,6 +188,13 @@ final class ObjectLog implements RemoteLog {
     }
 
     @Override
+    public void reportMissingObject(long offset) {
+        reader.storage.client.reportDamage(
+                StoreClient.formatDataPrefix(reader.partitionId) + "*",
+                new ObjectStoreException(ObjectStoreException.Reason.NOT_FOUND, "No listed key has offset " + offset));
+    }
+
+    @Override
     public void close() {
         isClosed = true;
         if (cache != null) {
