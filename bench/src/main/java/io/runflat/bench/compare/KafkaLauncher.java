@@ -32,6 +32,7 @@ public final class KafkaLauncher implements NodeLauncher {
             Map.entry("socket.send.buffer.bytes", "-1"),
             Map.entry("socket.receive.buffer.bytes", "-1"),
             Map.entry("replica.socket.receive.buffer.bytes", "-1"),
+            Map.entry("add.partitions.to.txn.retry.backoff.ms", "1"),
             Map.entry("broker.heartbeat.interval.ms", "500"),
             Map.entry("leader.imbalance.check.interval.seconds", "5"),
             Map.entry("broker.session.timeout.ms", "3000"),

@@ -53,8 +53,8 @@ final class Operations {
         operations.put("rebalance", new GroupRebalance(200, 20));
         operations.put("metadata", new MetadataListing(60, 100, 1000));
         operations.put("transactions-serial", new TransactionThroughput(1, 300));
-        operations.put("transactions-concurrent", new TransactionThroughput(16, 300));
-        operations.put("transactions-latency", new TransactionLatency(300, false));
+        operations.put("transactions-concurrent", new TransactionThroughput(16, 200));
+        operations.put("transactions-latency", new TransactionLatency(200, false));
         // The last one, since the restarted broker is cold.
         operations.put("transactions-crash", new TransactionLatency(50, true));
         return operations;

@@ -8,10 +8,11 @@ import java.util.function.IntToLongFunction;
 import org.HdrHistogram.Histogram;
 
 /**
- * Starts a transaction of a {@link TransactionLoad} every 100 ms, as Kafka Streams does. A record's latency lasts from
+ * Starts a transaction of {@link TransactionClients} every 100 ms, as Kafka Streams does. A record's latency lasts from
  * that intended start until the consumer has it.
  *
- * @param crashesCoordinator whether the coordinator's broker is killed after the first fifth
+ * @param crashesCoordinator whether the coordinator's broker is killed after the first fifth, under the client's
+ *     default backoff
  */
 record TransactionLatency(int scheduledCount, boolean crashesCoordinator) implements Operation {
     private static final Duration INTERVAL = Duration.ofMillis(100);
@@ -19,14 +20,18 @@ record TransactionLatency(int scheduledCount, boolean crashesCoordinator) implem
     @Override
     public void runOperation(OperationContext context) {
         int transactionCount = context.scaleCount(scheduledCount);
-        TransactionLoad load = new TransactionLoad(context, 1, transactionCount);
-        int coordinatorId = context.findTransactionCoordinator(load.getId(0));
+        TransactionClients clients = new TransactionClients(
+                context,
+                1,
+                transactionCount,
+                crashesCoordinator ? TransactionClients.DEFAULT_BACKOFF_MS : TransactionClients.TUNED_BACKOFF_MS);
+        int coordinatorId = context.findTransactionCoordinator(clients.getId(0));
         Histogram latenciesNanos = new Histogram(3);
         long startNanos = System.nanoTime();
         IntToLongFunction getDueNanos = number -> startNanos + number * INTERVAL.toNanos();
         Future<?> reader = Tasks.startTask(
                 context.getName(),
-                () -> load.readRecords(number -> {
+                () -> clients.readRecords(number -> {
                     if (number > 0) {
                         latenciesNanos.recordValue(System.nanoTime() - getDueNanos.applyAsLong(number));
                     }
@@ -38,11 +43,11 @@ record TransactionLatency(int scheduledCount, boolean crashesCoordinator) implem
             if (crashesCoordinator && number == transactionCount / 5 + 1) {
                 context.getCluster().killNode(coordinatorId);
             }
-            load.runTransaction(0, number);
+            clients.runTransaction(0, number);
             maxDurationNanos = Math.max(maxDurationNanos, System.nanoTime() - beginNanos);
         }
         context.waitForResult(reader);
-        load.checkOffsets();
+        clients.checkOffsets();
         if (crashesCoordinator) {
             context.reportDuration("longest transaction", Duration.ofNanos(maxDurationNanos));
             context.getCluster().startNode(coordinatorId);

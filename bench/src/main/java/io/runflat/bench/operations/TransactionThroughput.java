@@ -1,19 +1,20 @@
 package io.runflat.bench.operations;
 
-/** Each producer of a {@link TransactionLoad} commits one transaction after the other. */
+/** Each producer of {@link TransactionClients} commits one transaction after the other. */
 record TransactionThroughput(int producerCount, int transactionsPerProducer) implements Operation {
     @Override
     public void runOperation(OperationContext context) {
         int transactionCount = context.scaleCount(transactionsPerProducer);
-        TransactionLoad load = new TransactionLoad(context, producerCount, transactionCount);
+        TransactionClients clients =
+                new TransactionClients(context, producerCount, transactionCount, TransactionClients.TUNED_BACKOFF_MS);
         context.measurePhase(
                 producerCount * transactionCount + " transactions",
                 () -> context.runConcurrently(producerCount, index -> {
                     for (int number = 1; number <= transactionCount; number++) {
-                        load.runTransaction(index, number);
+                        clients.runTransaction(index, number);
                     }
                 }));
-        load.readRecords(_ -> {});
-        load.checkOffsets();
+        clients.readRecords(_ -> {});
+        clients.checkOffsets();
     }
 }

@@ -17,8 +17,15 @@ import org.apache.kafka.common.TopicPartition;
  * Producers whose transactions each write one record of 1 KB to 10 partitions and commit an offset, and a
  * {@code read_committed} consumer that checks them.
  */
-final class TransactionLoad {
+final class TransactionClients {
     static final int PARTITION_COUNT = 10;
+    static final int DEFAULT_BACKOFF_MS = 100;
+
+    /**
+     * Kafka rejects requests that meet another change of their transaction, so the default would dominate its times.
+     */
+    static final int TUNED_BACKOFF_MS = 1;
+
     private static final int VALUE_BYTES = 1_000;
 
     private final OperationContext context;
@@ -31,13 +38,15 @@ final class TransactionLoad {
     private final Consumer<byte[], byte[]> reader;
 
     /** Runs transaction 0 of each producer, which opens its connections. {@code transactionCount} more must follow. */
-    TransactionLoad(OperationContext context, int producerCount, int transactionCount) {
+    TransactionClients(OperationContext context, int producerCount, int transactionCount, int backoffMs) {
         this.context = context;
         this.transactionCount = transactionCount;
         partitions = context.createTopic(context.getName(), PARTITION_COUNT);
         values = new NumberedValues(producerCount * (transactionCount + 1) * PARTITION_COUNT, VALUE_BYTES);
         producers = OperationContext.createList(
-                producerCount, index -> context.createProducer(false, Map.of("transactional.id", getId(index))));
+                producerCount,
+                index -> context.createProducer(
+                        false, Map.of("transactional.id", getId(index), "retry.backoff.ms", backoffMs)));
         groups = OperationContext.createList(
                 producerCount,
                 index -> context.createConsumer(false, Map.of("group.id", getId(index), "enable.auto.commit", false)));
