@@ -8,6 +8,7 @@ import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.BatchLookup;
+import io.runflat.storage.LogConfig;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
@@ -200,6 +201,21 @@ class TieringTest {
         assertThat(third.getLog().getRanges().findRemoteRange(0)).isNotNull();
         assertThat(third.readCommitted()).isEqualTo(listRange(0, 300));
         assertThat(cluster.scheduler.getNowMs() - startMs).isLessThan(SimulatedObjectStore.TIMEOUT_MS);
+    }
+
+    @Test
+    void leaderWithADegradedDiskReadsWhatItsPeersHaveEvictedFromTheStore() {
+        first.getLog().getRanges().getRemote().setLocalRetention(LogConfig.UNLIMITED, LogConfig.UNLIMITED);
+        commitRange(0, UNCACHED_COUNT);
+        waitForEviction(second, third);
+        first.setReadsStalled(true);
+        first.reportedHealth = DirectoryHealth.DEGRADED;
+        cluster.publishImage();
+
+        assertThat(first.getLog().getRanges().findRemoteRange(0)).isNull();
+        assertThat(first.readRange(0, 300)).isEqualTo(listRange(0, 300));
+        assertThat(getBaseOffset(lookUp(callback -> first.getPartition().findBatchByTimestamp(0, 0, callback))))
+                .isZero();
     }
 
     @Test

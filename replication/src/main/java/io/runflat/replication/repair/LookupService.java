@@ -5,6 +5,7 @@ import static io.runflat.common.Checks.checkFormat;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.PartitionId;
 import io.runflat.replication.protocol.LookupRequest;
+import io.runflat.replication.remote.RemoteLookup;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.PartitionLog;
@@ -53,17 +54,18 @@ public final class LookupService implements ConnectionListener {
         if (request == null || awaitedReplica == null) {
             return;
         }
-        PartitionLog log = awaitedReplica.getLog();
+        ReplicaState replica = awaitedReplica;
+        PartitionLog log = replica.getLog();
         if (log.getCommittedOffset() < request.committedOffset()) {
             return;
         }
         endWait();
         long fromOffset = request.query().fromOffset();
         // The search omits deleted offsets, which the requester may still have.
-        request.query()
-                .submitTo(
-                        log,
-                        result -> sendResponse(log.getStartOffset() > fromOffset ? new BatchLookup.Failed() : result));
+        RemoteLookup.findBatch(
+                replica,
+                request.query(),
+                result -> sendResponse(log.getStartOffset() > fromOffset ? new BatchLookup.Failed() : result));
     }
 
     private void endWait() {

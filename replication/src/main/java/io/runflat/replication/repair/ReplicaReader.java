@@ -13,6 +13,7 @@ import io.runflat.storage.BatchReader;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
+import io.runflat.storage.RemoteHead;
 import io.runflat.storage.RemoteLog;
 import io.runflat.storage.RemoteLogStore;
 import io.runflat.storage.TimestampQuery;
@@ -21,6 +22,7 @@ import io.runflat.transport.Transport;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one replica's log for clients. Remote offsets come from the object store. A leader uses its peers for the
@@ -57,9 +59,13 @@ public final class ReplicaReader implements BatchReader {
         if (status != ReadStatus.PENDING && status != ReadStatus.ABSENT) {
             return status;
         }
-        OffsetRange remote = status == ReadStatus.ABSENT ? log.getRanges().findRemoteRange(offset) : null;
+        OffsetRange remote = findRangeInStore(offset, status);
         if (remote != null && remote.containsOffset(offset)) {
-            return readRemote(offset, Math.min(endOffset, remote.endOffset()), maxBytes, allowOversizedBatch, sink);
+            ReadStatus remoteStatus =
+                    readRemote(offset, Math.min(endOffset, remote.endOffset()), maxBytes, allowOversizedBatch, sink);
+            if (status == ReadStatus.ABSENT || remoteStatus == ReadStatus.OK) {
+                return remoteStatus;
+            }
         }
         if (prefersPeers()) {
             peerReads.requestOffset(replica, offset);
@@ -68,6 +74,15 @@ public final class ReplicaReader implements BatchReader {
             rangeFetcher.fetchForReader(offset);
         }
         return ReadStatus.PENDING;
+    }
+
+    /** The peers may have evicted what a degraded disk still holds. */
+    private @Nullable OffsetRange findRangeInStore(long offset, ReadStatus status) {
+        RemoteHead head = log.getRemoteHead();
+        if (head != null && prefersPeers()) {
+            return head.findCoveredRange(offset);
+        }
+        return status == ReadStatus.ABSENT ? log.getRanges().findRemoteRange(offset) : null;
     }
 
     /** An error of the store is retriable. It is never a lost range, which a producer's search would skip. */
