@@ -8,6 +8,7 @@ import io.runflat.common.DirectoryId;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
+import io.runflat.replication.AbortLookup;
 import io.runflat.replication.AppendTimes;
 import io.runflat.replication.Confirmation;
 import io.runflat.replication.Partition;
@@ -145,6 +146,11 @@ public abstract class InMemoryPartition implements Partition {
     @Override
     public List<ProducerSummary> listProducers() {
         return List.of();
+    }
+
+    @Override
+    public AbortLookup lookUpAborts(long offset) {
+        return AbortLookup.createWithoutScan(getTransactionHistory(), offset);
     }
 
     @Override

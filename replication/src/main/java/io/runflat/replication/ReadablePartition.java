@@ -21,6 +21,12 @@ public interface ReadablePartition extends PartitionStatus {
     TransactionHistory getTransactionHistory();
 
     /**
+     * Valid until the end of the current task. {@code offset} is one that {@link #read} accepts, and the lookup's
+     * status means the same as that of a read.
+     */
+    AbortLookup lookUpAborts(long offset);
+
+    /**
      * Returns the offset, at most the high watermark, below which every transaction has a committed outcome. Clients
      * get {@link ReadBounds#lastStableOffset}, since this one can be outdated or below the log start.
      */

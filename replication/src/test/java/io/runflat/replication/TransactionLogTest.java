@@ -11,8 +11,11 @@ import io.runflat.common.TransactionalProducerIds;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
+import io.runflat.storage.ReadStatus;
 import io.runflat.storage.TransactionalProducer;
+import io.runflat.storage.history.TransactionTable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -126,6 +129,30 @@ class TransactionLogTest {
         cluster.publishImage();
         cluster.waitForCatchUp(3);
         assertThat(readBatches(third)).containsExactly(OLD_VALUE, FILLER);
+    }
+
+    @Test
+    void lookupAndCompactionFindTheAbortsOfASummary() {
+        cluster.commitValues(OLD_VALUE);
+        List<Long> offsets = new ArrayList<>();
+        while (offsets.size() < 5) {
+            offsets.add(appendRecord(NEW_VALUE));
+            endTransaction(false);
+        }
+        ((TransactionTable) first.getLog().getTransactionHistory()).summarizeAborts(5, 8, _ -> true);
+        long offset = offsets.get(2);
+        assertThat(isAborted(first, offset)).isFalse();
+
+        cluster.waitUntil(() -> first.getPartition().lookUpAborts(offset).status() == ReadStatus.OK);
+        assertThat(first.getPartition().lookUpAborts(offset).scan().isAborted(PRODUCER_ID, offset))
+                .isTrue();
+        assertThat(first.getPartition().lookUpAborts(0).endOffset()).isLessThanOrEqualTo(offsets.get(1));
+
+        enableCompaction(2_000);
+        cluster.scheduler.runForMs(60_000);
+        assertThat(readBatches(first)).containsExactly(OLD_VALUE, FILLER);
+        assertThat(first.getLog().getTransactionHistory().findSummary(0)).isNull();
+        assertThat(first.getLog().getTransactionHistory().getPurgeOffset()).isGreaterThan(offsets.getLast());
     }
 
     @Test

@@ -1,10 +1,19 @@
 package io.runflat.storage;
 
-/** Identifies the batches of aborted transactions. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A log's index of aborted transactions. To bound its heap, it omits those that lie wholly within a <i>summary</i>. A
+ * {@link io.runflat.storage.history.SummaryScan} finds them by their abort batches.
+ */
 public interface AbortedBatches {
     /**
-     * Returns whether the transactional batch at {@code baseOffset} has a committed abort batch. The offset is at or
-     * above the log start, and not in a {@link LogRanges#findStaleRange stale range}.
+     * Returns whether the index has a transaction with the batch at {@code baseOffset}, and so a committed abort batch.
+     * The offset is at or above the log start, and not in a {@link LogRanges#findStaleRange stale range}.
      */
     boolean isAborted(long producerId, long baseOffset);
+
+    /** Returns the first summary that ends above {@code offset}. Its offsets are committed batch boundaries. */
+    @Nullable
+    OffsetRange findSummary(long offset);
 }

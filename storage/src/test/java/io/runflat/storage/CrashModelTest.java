@@ -53,7 +53,10 @@ final class CrashModelTest {
         LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT / 2).parallel().forEach(seed -> runSeed(seed, true));
 
         assertThat(CodeProbes.getCounts())
-                .containsKeys("storage.control_batch_truncated", "storage.first_batch_truncated");
+                .containsKeys(
+                        "storage.aborts_summarized",
+                        "storage.control_batch_truncated",
+                        "storage.first_batch_truncated");
     }
 
     @Test

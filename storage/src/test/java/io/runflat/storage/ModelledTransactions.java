@@ -91,14 +91,22 @@ final class ModelledTransactions {
     private static void checkProducer(PartitionLog log, TransactionalProducer producer, List<TestBatch> batches) {
         assertThat(producer.firstOffset()).isEqualTo(findFirstOffset(batches, producer.producerId(), Long.MAX_VALUE));
         long controlOffset = NO_OFFSET;
-        boolean isAborted = false;
+        long firstOffset = NO_OFFSET;
+        long abortOffset = NO_OFFSET;
         for (TestBatch batch : batches.reversed()) {
             if (batch.control() != null) {
                 controlOffset = Math.max(controlOffset, batch.baseOffset());
-                isAborted = !batch.control().isCommit() && batch.baseOffset() < log.getCommittedOffset();
-            } else if (batch.getEndOffset() > log.getStartOffset()
-                    && log.getTransactionHistory().isAborted(producer.producerId(), batch.baseOffset()) != isAborted) {
-                throw new AssertionError("Expected isAborted=" + isAborted + " for " + batch);
+                boolean isAbort = !batch.control().isCommit() && batch.baseOffset() < log.getCommittedOffset();
+                firstOffset = batch.control().firstOffset();
+                abortOffset = isAbort ? batch.baseOffset() : NO_OFFSET;
+            } else if (batch.getEndOffset() > log.getStartOffset()) {
+                OffsetRange summary = log.getTransactionHistory().findSummary(firstOffset);
+                boolean isSummarized =
+                        summary != null && summary.containsOffset(firstOffset) && summary.containsOffset(abortOffset);
+                boolean isIndexed = abortOffset != NO_OFFSET && !isSummarized;
+                if (log.getTransactionHistory().isAborted(producer.producerId(), batch.baseOffset()) != isIndexed) {
+                    throw new AssertionError("Expected isAborted=" + isIndexed + " for " + batch + " and " + summary);
+                }
             }
         }
         assertThat(producer.controlOffset()).isEqualTo(controlOffset);

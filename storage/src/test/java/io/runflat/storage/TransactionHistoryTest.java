@@ -12,6 +12,7 @@ import io.runflat.common.MalformedDataException;
 import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.history.HistoryBuilder;
 import io.runflat.storage.history.ProducerTable;
+import io.runflat.storage.history.SummaryScan;
 import io.runflat.storage.history.TransactionTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,7 @@ final class TransactionHistoryTest {
 
     private final SimulatedStorage storage = new SimulatedStorage(1).startDirectory();
     private final RandomGenerator random = new SplittableRandom(1);
-    private final PartitionLog log = storage.createLog(0);
+    private PartitionLog log = storage.createLog(0);
     private final List<TestBatch> batches = new ArrayList<>();
 
     @Test
@@ -41,6 +42,11 @@ final class TransactionHistoryTest {
 
     @Test
     void indexOfManyPiecesSurvivesASkipAndARestart() {
+        // This budget allows 16,384 entries without summaries.
+        storage.config = storage.config.withMemoryBudget(64 << 20);
+        storage.waitUntilDurable(log);
+        storage.restartAfterPowerLoss();
+        log = storage.findLog(0);
         appendData(getProducerId(3));
         while (batches.size() < 20_000) {
             appendData(PRODUCER_ID);
@@ -58,6 +64,40 @@ final class TransactionHistoryTest {
         storage.findLog(0).advanceCommittedOffset(snapshot.start().offset());
         checkHistory(storage.findLog(0), batches);
         checkHistory(storage.findLog(1), batches);
+    }
+
+    @Test
+    void summariesBoundTheIndexAndTheirScansFindTheOmittedAborts() {
+        while (batches.size() < 5_000) {
+            appendBatch(ModelledTransactions.createBatch(random, batches, log.getEndPosition(), 70));
+        }
+        storage.scheduler.runForMs(2_000);
+
+        checkHistory(log, batches);
+        TransactionTable exact = new TransactionTable();
+        batches.forEach(batch -> exact.recordBatch(batch.encodeBatch(), 0, 0));
+        exact.advanceCommittedOffset(Long.MAX_VALUE);
+        assertThat(((TransactionTable) log.getTransactionHistory()).countUnsummarizedAborts())
+                .isLessThanOrEqualTo(32);
+        assertThat(batches.stream().filter(batch -> isAborted(log, batch)).count() * 2)
+                .isLessThan(batches.stream()
+                        .filter(batch -> exact.isAborted(batch.producerId(), batch.baseOffset()))
+                        .count());
+        for (int index = 0; index < batches.size(); index++) {
+            TestBatch batch = batches.get(index);
+            OffsetRange summary = log.getTransactionHistory().findSummary(batch.baseOffset());
+            if (batch.control() == null && summary != null && summary.containsOffset(batch.baseOffset())) {
+                assertThat(log.getRanges().estimateBytes(summary.startOffset(), summary.endOffset()))
+                        .isLessThan(9 << 10);
+                SummaryScan scan = new SummaryScan(new OffsetRange(batch.baseOffset(), summary.endOffset()));
+                for (int next = index; !scan.isComplete(); next++) {
+                    TestBatch scanned = batches.get(next);
+                    scan.acceptBatches(scanned.encodeBatch(), 0, scanned.sizeBytes(), scanned.getEndOffset());
+                }
+                assertThat(isAborted(log, batch) || scan.isAborted(batch.producerId(), batch.baseOffset()))
+                        .isEqualTo(exact.isAborted(batch.producerId(), batch.baseOffset()));
+            }
+        }
     }
 
     /** The follower must not count a transaction as ended before it has the control batch, nor forget an open one. */
@@ -192,7 +232,10 @@ final class TransactionHistoryTest {
         while (batches.size() < 40) {
             appendBatch(ModelledTransactions.createBatch(random, batches, log.getEndPosition(), 70));
         }
-        byte[] piece = ModelledTransactions.encodePieces(batches).getFirst();
+        ((TransactionTable) log.getTransactionHistory()).summarizeAborts(2, 8, _ -> true);
+        byte[] piece = log.createCommittedSnapshot()
+                .encodePiece(1, FormatVersion.CURRENT)
+                .history();
         int rejectedCount = 0;
         for (int round = 0; round < 20_000; round++) {
             byte[] mutated = piece.clone();
@@ -221,6 +264,9 @@ final class TransactionHistoryTest {
             long endOffset = log.getEndOffset();
             table.recordBatch(createControl(PRODUCER_ID, false).encodeBatch(), 0, 0);
             table.advanceCommittedOffset(endOffset + 1);
+            while (table.countUnsummarizedAborts() > 0) {
+                table.summarizeAborts(1, 8, _ -> true);
+            }
             table.captureImage(endOffset / 2, 0);
             table.rollBackTo(endOffset / 2, List.of());
             assertThat(table.getLastStableOffset(endOffset)).isBetween(0L, endOffset);

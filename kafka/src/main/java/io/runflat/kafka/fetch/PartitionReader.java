@@ -7,12 +7,12 @@ import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.replication.AbortLookup;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.ReadBounds;
 import io.runflat.replication.ReadablePartition;
 import io.runflat.replication.Shard;
 import io.runflat.storage.ReadStatus;
-import io.runflat.storage.TransactionHistory;
 import java.util.Objects;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.protocol.Errors;
@@ -40,9 +40,12 @@ final class PartitionReader implements BatchSink {
     private int targetEpoch;
 
     /** Null unless the target's isolation level is {@code read_committed}. */
-    private @Nullable TransactionHistory transactions;
+    private @Nullable AbortLookup aborts;
 
-    /** Where the target's read ends. It is lowered once {@link #MAX_SKIPPED_BYTES} are skipped. */
+    /**
+     * Where the target's read ends. It is lowered to the end of {@link #aborts}, and once {@link #MAX_SKIPPED_BYTES}
+     * are skipped.
+     */
     private long limitOffset;
 
     private long skippedBytes;
@@ -123,12 +126,12 @@ final class PartitionReader implements BatchSink {
         int endIndex = index + length;
         int runIndex = index;
         for (int next = index; next < endIndex; next += RecordBatches.getSize(source, next)) {
-            if (RecordBatches.isGap(source, next) || (transactions != null && isHidden(transactions, source, next))) {
+            if (RecordBatches.isGap(source, next) || (aborts != null && isHidden(aborts, source, next))) {
                 long baseOffset = RecordBatches.getBaseOffset(source, next);
                 if (runIndex < next) {
                     buffer.addBatches(source, runIndex, next - runIndex, partition.extendRecords(baseOffset));
                 }
-                if (transactions != null && baseOffset >= limitOffset) {
+                if (aborts != null && baseOffset >= limitOffset) {
                     return;
                 }
                 partition.skipGap(new FetchSessionPartition.Gap(
@@ -149,12 +152,8 @@ final class PartitionReader implements BatchSink {
     }
 
     /** Returns whether {@code read_committed} excludes the batch. */
-    private boolean isHidden(TransactionHistory history, ByteBuf source, int index) {
-        long baseOffset = RecordBatches.getBaseOffset(source, index);
-        return baseOffset >= limitOffset
-                || (RecordBatches.isTransactional(source, index)
-                        && !RecordBatches.isControl(source, index)
-                        && history.isAborted(RecordBatches.getProducerId(source, index), baseOffset));
+    private boolean isHidden(AbortLookup lookup, ByteBuf source, int index) {
+        return RecordBatches.getBaseOffset(source, index) >= limitOffset || lookup.isAborted(source, index);
     }
 
     /**
@@ -195,7 +194,6 @@ final class PartitionReader implements BatchSink {
         targetEpoch = replica.getInfo().leaderEpoch();
         partition.skipKnownGaps(targetEpoch);
         int partitionLimitBytes = Math.max(partition.getPosition().partitionMaxBytes(), 0);
-        transactions = partition.readsCommitted() ? replica.getTransactionHistory() : null;
         long endOffset = partition.getReadLimit(replica);
         limitOffset = endOffset;
         while (partition.getReadOffset() < limitOffset) {
@@ -206,7 +204,12 @@ final class PartitionReader implements BatchSink {
                 return Result.LIMITED;
             }
             long offset = partition.getReadOffset();
-            ReadStatus status = replica.read(offset, Math.max(maxBytes, 0), allowsOversizedBatch, this);
+            aborts = partition.readsCommitted() ? replica.lookUpAborts(offset) : null;
+            ReadStatus status = aborts == null ? ReadStatus.OK : aborts.status();
+            if (status == ReadStatus.OK) {
+                limitOffset = aborts == null ? limitOffset : Math.min(limitOffset, aborts.endOffset());
+                status = replica.read(offset, Math.max(maxBytes, 0), allowsOversizedBatch, this);
+            }
             if (status == ReadStatus.PENDING) {
                 return Result.PENDING;
             }

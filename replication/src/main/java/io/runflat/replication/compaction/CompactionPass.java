@@ -9,6 +9,7 @@ import io.runflat.common.EventLoop;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.ScheduledTask;
 import io.runflat.metadata.TopicConfig;
+import io.runflat.replication.AbortLookup;
 import io.runflat.replication.protocol.RangeRequest.Purpose;
 import io.runflat.replication.repair.PeerBatchReader;
 import io.runflat.replication.state.ReplicaState;
@@ -21,6 +22,7 @@ import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RangeData;
 import io.runflat.storage.RangeEncoding;
+import io.runflat.storage.ReadStatus;
 import io.runflat.storage.WorkClass;
 import io.runflat.storage.WriteTimes;
 import io.runflat.transport.Transport;
@@ -55,7 +57,8 @@ final class CompactionPass {
     private final long planTimeNanos;
     private final long planEndOffset;
     private final List<HeldRange> ranges;
-    private final RecordFilter filter;
+    private final TransactionFilter filter;
+    private final AbortResolver abortResolver;
     private final BatchCompactor compactor;
     private final PeerBatchReader peerReader;
     private final Consumer<Boolean> callback;
@@ -98,6 +101,7 @@ final class CompactionPass {
         this.filter = worker.createFilter(log);
         this.compactor = worker.createCompactor(plan, filter);
         this.peerReader = new PeerBatchReader(replica, transport, Purpose.COMPACTION);
+        this.abortResolver = new AbortResolver(log, worker, peerReader);
         this.callback = callback;
         this.generation = log.getGeneration();
         this.mapEndOffset = plan.cleanOffset();
@@ -145,8 +149,11 @@ final class CompactionPass {
     }
 
     private void mapAbsentKeys(OffsetRange absentRange) {
-        restartTimeout();
-        peerReader.readBatches(absentRange, result -> {
+        lookUpAborts(absentRange, this::mapAbsentKeys);
+    }
+
+    private void mapAbsentKeys(OffsetRange range, AbortLookup aborts) {
+        peerReader.readBatches(range, result -> {
             if (result == null) {
                 finishPass(false);
                 return;
@@ -156,6 +163,7 @@ final class CompactionPass {
             worker.loop.execute(() -> runOperation(
                     result.range(),
                     result.batches(),
+                    aborts,
                     (batches, _) -> compactor.mapKeys(batches),
                     this::continueMapping));
         });
@@ -172,7 +180,6 @@ final class CompactionPass {
 
     /** Rewriting may be slower than the writes, or lack space. Retention needs only the sizes that it would leave. */
     private void finishMapping() {
-        peerReader.close();
         if (isKeyMapFull()) {
             backlog.recordFullKeyMap(plan);
         }
@@ -441,32 +448,61 @@ final class CompactionPass {
             long endOffset,
             BiFunction<ByteBuf, ByteBuf, T> operation,
             BiConsumer<OffsetRange, T> onResult) {
+        lookUpAborts(
+                new OffsetRange(offset, endOffset),
+                (range, aborts) -> readInput(expectedState, range, aborts, operation, onResult));
+    }
+
+    /** {@code onFound} receives the prefix of {@code range} that one lookup covers. */
+    private void lookUpAborts(OffsetRange range, BiConsumer<OffsetRange, AbortLookup> onFound) {
         restartTimeout();
-        log.getRanges().readRange(offset, endOffset, RangeEncoding.BATCHES, worker.getWorkClass(), data -> {
-            // A repair may have replaced the range with a copy that has other records than the plan assumes.
-            if (finished
-                    || !(data instanceof RangeData.Records records)
-                    || !records.times().compaction().equals(expectedState)
-                    || !isPolicyUnchanged()) {
+        abortResolver.lookUpAborts(range.startOffset(), aborts -> {
+            if (finished || aborts.status() != ReadStatus.OK) {
                 finishPass(false);
-                return;
+            } else {
+                onFound.accept(
+                        new OffsetRange(range.startOffset(), Math.min(range.endOffset(), aborts.endOffset())), aborts);
             }
-            ByteBuf stored = records.data();
-            ByteBuf batches = Unpooled.directBuffer(stored.readableBytes())
-                    .writeBytes(stored, stored.readerIndex(), stored.readableBytes());
-            worker.readBytes.add(batches.readableBytes());
-            worker.loop.execute(() -> runOperation(records.range(), batches, operation, onResult));
         });
+    }
+
+    private <T> void readInput(
+            CompactionState expectedState,
+            OffsetRange range,
+            AbortLookup aborts,
+            BiFunction<ByteBuf, ByteBuf, T> operation,
+            BiConsumer<OffsetRange, T> onResult) {
+        log.getRanges()
+                .readRange(
+                        range.startOffset(), range.endOffset(), RangeEncoding.BATCHES, worker.getWorkClass(), data -> {
+                            // A repair may have replaced the range with a copy that has other records than the plan
+                            // assumes.
+                            if (finished
+                                    || !(data instanceof RangeData.Records records)
+                                    || !records.times().compaction().equals(expectedState)
+                                    || !isPolicyUnchanged()) {
+                                finishPass(false);
+                                return;
+                            }
+                            ByteBuf stored = records.data();
+                            ByteBuf batches = Unpooled.directBuffer(stored.readableBytes())
+                                    .writeBytes(stored, stored.readerIndex(), stored.readableBytes());
+                            worker.readBytes.add(batches.readableBytes());
+                            worker.loop.execute(
+                                    () -> runOperation(records.range(), batches, aborts, operation, onResult));
+                        });
     }
 
     /** Runs on the compaction thread, and releases {@code batches}. */
     private <T> void runOperation(
             OffsetRange range,
             ByteBuf batches,
+            AbortLookup aborts,
             BiFunction<ByteBuf, ByteBuf, T> operation,
             BiConsumer<OffsetRange, T> onResult) {
         ByteBuf output = Unpooled.directBuffer(0);
         try {
+            filter.setAborts(aborts);
             T result = operation.apply(batches, output);
             loop.execute(() -> {
                 if (log.getGeneration() != generation) {

@@ -84,7 +84,7 @@ public final class CompactionWorker {
     }
 
     /** Returns the filter for a pass that was planned from the present state of {@code log}. */
-    RecordFilter createFilter(PartitionLog log) {
+    TransactionFilter createFilter(PartitionLog log) {
         return new TransactionFilter(filter, log);
     }
 

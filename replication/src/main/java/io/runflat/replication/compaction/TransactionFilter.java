@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.ControlBatches;
 import io.runflat.common.RecordBatches;
-import io.runflat.storage.AbortedBatches;
+import io.runflat.replication.AbortLookup;
 import io.runflat.storage.PartitionLog;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hides aborted batches and control batches from the key map, and removes the aborted ones. Confined to the compaction
@@ -21,13 +23,17 @@ final class TransactionFilter implements RecordFilter {
     private static final byte[] NO_BYTES = {};
 
     private final RecordFilter records;
-    private final AbortedBatches abortedBatches;
     private final long lastOffset;
+    private @Nullable AbortLookup aborts;
 
     TransactionFilter(RecordFilter records, PartitionLog log) {
         this.records = records;
-        this.abortedBatches = log.getTransactionHistory().copyAbortedBatches();
         this.lastOffset = log.getCommittedOffset() - 1;
+    }
+
+    /** {@code lookup} covers the batches of the following calls. */
+    void setAborts(AbortLookup lookup) {
+        aborts = lookup;
     }
 
     @Override
@@ -59,8 +65,6 @@ final class TransactionFilter implements RecordFilter {
     }
 
     private boolean isAborted(ByteBuf source, int index) {
-        return RecordBatches.isTransactional(source, index)
-                && abortedBatches.isAborted(
-                        RecordBatches.getProducerId(source, index), RecordBatches.getBaseOffset(source, index));
+        return Objects.requireNonNull(aborts).isAborted(source, index);
     }
 }

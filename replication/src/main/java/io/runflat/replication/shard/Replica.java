@@ -7,6 +7,7 @@ import io.runflat.metadata.CleanupPolicy;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.AbortLookup;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendRequest;
 import io.runflat.replication.AppendTimes;
@@ -56,6 +57,7 @@ final class Replica implements Partition, PartitionLog.Listener {
     private final TransactionChannel transactionChannel;
     private final RangeFetcher rangeFetcher;
     private final ReplicaReader reader;
+    private final SummaryScans summaryScans;
     private final long openTimeNanos;
 
     /** Null until the first batch or change of the leader. */
@@ -77,6 +79,7 @@ final class Replica implements Partition, PartitionLog.Listener {
             ReplicationSenders senders,
             RangeFetchScheduler repairs,
             PeerReadCache peerReads,
+            SummaryScans summaryScans,
             BatchForwarder forwarder,
             TransactionChannel transactionChannel) {
         this.state = state;
@@ -86,6 +89,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         this.receivers = receivers;
         this.senders = senders;
         this.rangeFetcher = new RangeFetcher(state, repairs);
+        this.summaryScans = summaryScans;
         this.reader = new ReplicaReader(state, rangeFetcher, peerReads, repairs);
         this.forwarder = forwarder;
         this.transactionChannel = transactionChannel;
@@ -496,6 +500,11 @@ final class Replica implements Partition, PartitionLog.Listener {
     @Override
     public long findEndOffsetBetween(long fromNanos, long toNanos) {
         return appendTimes.findEndOffsetBetween(this, fromNanos, toNanos);
+    }
+
+    @Override
+    public AbortLookup lookUpAborts(long offset) {
+        return summaryScans.lookUpAborts(state, reader, offset);
     }
 
     @Override

@@ -72,6 +72,7 @@ final class ReplicaShard implements Shard, LoadReporter.Source {
     private final ShardLogs logs;
     private final RangeFetchScheduler repairs;
     private final PeerReadCache peerReads;
+    private final SummaryScans summaryScans = new SummaryScans();
     private final BatchForwarder forwarder;
     private final ShardCompactor compactor;
     private final TransactionChannel transactionChannel;
@@ -294,7 +295,15 @@ final class ReplicaShard implements Shard, LoadReporter.Source {
         ReplicaState state = logs.openLog(topic, partitionId);
         if (state != null) {
             Replica replica = new Replica(
-                    state, proposals, receivers, senders, repairs, peerReads, forwarder, transactionChannel);
+                    state,
+                    proposals,
+                    receivers,
+                    senders,
+                    repairs,
+                    peerReads,
+                    summaryScans,
+                    forwarder,
+                    transactionChannel);
             replicas.put(partitionId, replica);
             compactor.updateReplica(state);
             replicaListeners.forEach(listener -> listener.accept(replica));
@@ -328,6 +337,7 @@ final class ReplicaShard implements Shard, LoadReporter.Source {
         Replica replica = replicas.remove(partitionId);
         if (replica != null) {
             compactor.removeReplica(partitionId);
+            summaryScans.removePartition(partitionId);
             replica.close();
         }
     }

@@ -5,12 +5,14 @@ import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 import io.netty.buffer.ByteBufUtil;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
+import io.runflat.replication.AbortLookup;
 import io.runflat.replication.Partition;
 import io.runflat.simulator.client.ClientPolicy;
 import io.runflat.simulator.client.KafkaClient;
 import io.runflat.simulator.client.TopicMetadata;
 import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.SimulatedBroker;
+import io.runflat.storage.ReadStatus;
 import io.runflat.workload.history.TransactionChecker;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -180,20 +182,25 @@ final class CommittedReader {
             return;
         }
         long[] nextOffset = {random.nextLong(replica.getLogStartOffset(), stableOffset)};
+        AbortLookup aborts = replica.lookUpAborts(nextOffset[0]);
+        if (aborts.status() != ReadStatus.OK) {
+            return;
+        }
         replica.read(nextOffset[0], 1 << 20, true, (source, startIndex, length, _) -> {
             ByteBuffer bytes = ByteBuffer.wrap(ByteBufUtil.getBytes(source, startIndex, length));
+            int batchIndex = startIndex;
             for (RecordBatch batch : MemoryRecords.readableRecords(bytes).batches()) {
-                if (batch.baseOffset() >= stableOffset) {
+                if (batch.baseOffset() >= Math.min(stableOffset, aborts.endOffset())) {
                     break;
                 }
-                if (!batch.isControlBatch()
-                        && replica.getTransactionHistory().isAborted(batch.producerId(), batch.baseOffset())) {
+                if (aborts.isAborted(source, batchIndex)) {
                     CodeProbes.recordHit("check.aborted_batch_on_replica");
                     checker.recordOmission(index, nextOffset[0], batch.nextOffset());
                     nextOffset[0] = batch.nextOffset();
                 } else {
                     nextOffset[0] = workload.records.checkBatch(broker.toString(), index, nextOffset[0], batch);
                 }
+                batchIndex += batch.sizeInBytes();
             }
         });
     }

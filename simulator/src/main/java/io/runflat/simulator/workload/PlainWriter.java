@@ -27,6 +27,10 @@ final class PlainWriter {
         this.metadata = new TopicMetadata(workload.cluster, client, workload.topicName, () -> {});
     }
 
+    boolean isInFlight() {
+        return inFlight;
+    }
+
     void runStep() {
         int partitionIndex =
                 workload.random.nextInt(workload.cluster.getConfig().partitionsPerTopic());

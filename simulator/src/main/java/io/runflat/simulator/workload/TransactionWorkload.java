@@ -104,7 +104,8 @@ public final class TransactionWorkload extends SimulatedClient {
     }
 
     private void runReaders() {
-        boolean areWritesDone = producers.stream().allMatch(TransactionalProducerClient::isFinished);
+        boolean areWritesDone =
+                !plainWriter.isInFlight() && producers.stream().allMatch(TransactionalProducerClient::isFinished);
         readers.forEach(reader -> reader.runStep(areWritesDone));
         if (!readers.stream().allMatch(CommittedReader::isFinished)) {
             Randomness.pickElement(random, offsetReaders).fetchOffset(false);

@@ -80,6 +80,14 @@ final class AbortedPage {
         return words.length / ENTRY_WORDS;
     }
 
+    int countEntriesFrom(long controlOffset) {
+        return minControlOffset >= controlOffset
+                ? getEntryCount()
+                : (int) IntStream.range(0, getEntryCount())
+                        .filter(entry -> words[entry * ENTRY_WORDS + CONTROL_OFFSET] >= controlOffset)
+                        .count();
+    }
+
     /** Returns a copy with {@code entry}, whose control offset is above all others. */
     AbortedPage addEntry(AbortedTransaction entry) {
         int index = findSuccessor(entry.producerId(), entry.controlOffset());
@@ -112,17 +120,9 @@ final class AbortedPage {
 
     /** Returns the word index of the first entry that does not precede {@code offset} of {@code producerId}. */
     private int findSuccessor(long producerId, long offset) {
-        int low = 0;
-        int high = getEntryCount();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (precedes(words, middle * ENTRY_WORDS, producerId, offset)) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low * ENTRY_WORDS;
+        return ENTRY_WORDS
+                * BinarySearch.findFirstIndex(
+                        0, getEntryCount(), entry -> !precedes(words, entry * ENTRY_WORDS, producerId, offset));
     }
 
     private static boolean precedes(long[] words, int index, long producerId, long offset) {

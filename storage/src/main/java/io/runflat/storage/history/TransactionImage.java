@@ -12,20 +12,23 @@ import java.util.List;
 /**
  * A {@link TransactionTable} at a committed offset, or one piece of it. Immutable and thread-safe.
  *
- * <p>A piece has the end of the control batches, the purge offset, a count and as many producers, and a count and as
- * many pages. Times are written as ages.
+ * <p>A piece has the end of the control batches, the purge offset, and the counted lists of its producers, pages and
+ * summaries. Times are written as ages.
  */
 public final class TransactionImage {
-    public static final TransactionImage EMPTY = new TransactionImage(0, 0, List.of(), List.of(), 0);
+    public static final TransactionImage EMPTY = new TransactionImage(0, 0, List.of(), List.of(), List.of(), 0);
 
     private static final int PRODUCER_BYTES = 5 * Long.BYTES + 2 * Short.BYTES;
     private static final int MAX_PRODUCERS_PER_PIECE = 2048;
     private static final int MAX_PAGES_PER_PIECE = 32;
+    private static final int MAX_SUMMARIES_PER_PIECE = 1024;
+    private static final int SUMMARY_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
     final long controlEndOffset;
     final long purgeOffset;
     final List<TransactionalProducer> producers;
     final List<AbortedPage> pages;
+    final List<Summary> summaries;
     private final long captureTimeMs;
 
     TransactionImage(
@@ -33,11 +36,13 @@ public final class TransactionImage {
             long purgeOffset,
             List<TransactionalProducer> producers,
             List<AbortedPage> pages,
+            List<Summary> summaries,
             long captureTimeMs) {
         this.controlEndOffset = controlEndOffset;
         this.purgeOffset = purgeOffset;
         this.producers = producers;
         this.pages = pages;
+        this.summaries = summaries;
         this.captureTimeMs = captureTimeMs;
     }
 
@@ -81,13 +86,28 @@ public final class TransactionImage {
                     pages.getLast().maxControlOffset,
                     controlEndOffset);
         }
-        return new TransactionImage(controlEndOffset, purgeOffset, producers, pages, nowMs);
+        return new TransactionImage(
+                controlEndOffset, purgeOffset, producers, pages, decodeSummaries(input, controlEndOffset), nowMs);
+    }
+
+    private static List<Summary> decodeSummaries(ByteBuf input, long controlEndOffset) {
+        List<Summary> summaries = new ArrayList<>();
+        for (int count = ElementCounts.readCount(input, SUMMARY_BYTES); count > 0; count--) {
+            Summary summary = new Summary(input.readLong(), input.readLong(), input.readInt());
+            checkFormat(
+                    summary.endOffset() <= controlEndOffset && summary.entryCount() >= 0,
+                    "Summary is invalid: summary=%s, controlEndOffset=%s",
+                    summary,
+                    controlEndOffset);
+            summaries.add(summary);
+        }
+        return summaries;
     }
 
     /** Returns 0 for a log that never had a transaction. */
     int getPieceCount() {
         return Math.max(
-                controlEndOffset == 0 ? 0 : 1,
+                Math.max(controlEndOffset == 0 ? 0 : 1, Math.ceilDiv(summaries.size(), MAX_SUMMARIES_PER_PIECE)),
                 Math.max(
                         Math.ceilDiv(producers.size(), MAX_PRODUCERS_PER_PIECE),
                         Math.ceilDiv(pages.size(), MAX_PAGES_PER_PIECE)));
@@ -105,6 +125,13 @@ public final class TransactionImage {
         List<AbortedPage> piecePages = selectElements(pages, pieceIndex, MAX_PAGES_PER_PIECE);
         output.writeInt(piecePages.size());
         piecePages.forEach(page -> page.encodePage(output));
+        List<Summary> pieceSummaries = selectElements(summaries, pieceIndex, MAX_SUMMARIES_PER_PIECE);
+        output.writeInt(pieceSummaries.size());
+        for (Summary summary : pieceSummaries) {
+            output.writeLong(summary.startOffset())
+                    .writeLong(summary.endOffset())
+                    .writeInt(summary.entryCount());
+        }
     }
 
     long estimateHeapBytes() {

@@ -9,6 +9,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.ControlBatches;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.AbortedBatches;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.OpenTransaction;
 import io.runflat.storage.TransactionHistory;
 import io.runflat.storage.TransactionalProducer;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,14 +92,20 @@ public final class TransactionTable implements TransactionHistory {
 
     @Override
     public boolean isAborted(long producerId, long baseOffset) {
-        return abortedIndex.containsBatch(producerId, baseOffset);
+        return abortedIndex.isAborted(producerId, baseOffset);
+    }
+
+    @Override
+    public @Nullable OffsetRange findSummary(long offset) {
+        return abortedIndex.findSummary(offset);
     }
 
     @Override
     public AbortedBatches copyAbortedBatches() {
         AbortedIndex copy = new AbortedIndex();
         abortedIndex.listPages().forEach(copy::addPage);
-        return copy::containsBatch;
+        abortedIndex.listSummaries().forEach(copy::addSummary);
+        return copy;
     }
 
     @Override
@@ -177,6 +185,15 @@ public final class TransactionTable implements TransactionHistory {
         }
     }
 
+    public int countUnsummarizedAborts() {
+        return abortedIndex.countUnsummarizedEntries();
+    }
+
+    /** Returns by how much it has lowered {@link #countUnsummarizedAborts}: at least 1 and at most {@code maxCount}. */
+    public int summarizeAborts(int maxCount, int maxSummaryCount, Predicate<OffsetRange> fitsIntoSummary) {
+        return abortedIndex.summarizeEntries(maxCount, maxSummaryCount, fitsIntoSummary);
+    }
+
     /** Keeps open transactions, and the aborted ones whose abort batch is at or above {@code startOffset}. */
     public void advanceStartOffset(long startOffset) {
         abortedIndex.removeEntriesBelow(startOffset);
@@ -205,6 +222,7 @@ public final class TransactionTable implements TransactionHistory {
                 purgeOffset,
                 List.copyOf(committedProducers.values()),
                 abortedIndex.listPages(),
+                abortedIndex.listSummaries(),
                 nowMs);
         if (controlEndOffset <= maxOffset
                 && image.producers.stream().allMatch(producer -> producer.firstOffset() < maxOffset)) {
@@ -234,6 +252,7 @@ public final class TransactionTable implements TransactionHistory {
                     producer);
         }
         image.pages.forEach(abortedIndex::addPage);
+        image.summaries.forEach(abortedIndex::addSummary);
     }
 
     private void applyChange(Change change) {

@@ -39,6 +39,7 @@ public final class ShardLogStore implements LogStore {
     private final SegmentFlusher flusher;
     private final ColdCache coldCache;
     private final Scrubber scrubber;
+    private final AbortSummarizer abortSummarizer;
     private final ShardResources shard;
     private final DamagePublisher damagePublisher = new DamagePublisher();
 
@@ -48,6 +49,7 @@ public final class ShardLogStore implements LogStore {
 
     private final SlicedWork retentionChecks;
     private long lastRetentionMs;
+    private boolean areSummariesDue;
     private int recheckIndex;
 
     private volatile long backlogBytes;
@@ -71,6 +73,8 @@ public final class ShardLogStore implements LogStore {
         this.retentionChecks = new SlicedWork(loop, 1, () -> {});
         this.lastRetentionMs = shard.getTickTimeMs();
         this.backlogBytes = memory.getFlushableBytes();
+        this.abortSummarizer =
+                new AbortSummarizer(config.memory(), memory.getBudget().getShardCount());
         this.scrubber = new Scrubber(shard, logs.values());
         damagePublisher.publishDamage(
                 recoveredLogs.stream().map(state -> addLog(state).core).toList());
@@ -249,7 +253,9 @@ public final class ShardLogStore implements LogStore {
             lastRetentionMs = shard.getTickTimeMs();
             applyRetention();
             shard.producerExpirer.publishCount(this::iterateStates);
+            areSummariesDue = true;
         }
+        areSummariesDue = areSummariesDue && abortSummarizer.summarizeEntries(logs.values());
         shard.producerExpirer.expireIfDue(this::iterateStates, shard.getTickTimeMs());
     }
 
