@@ -128,7 +128,10 @@ final class WalBackedLog implements PartitionLog {
 
     @Override
     public long getStoredBytes() {
-        return state.getSizeBytes() - state.extents.getHeldBytes() + state.extents.getStoredBytes();
+        // The memory of a closed log may have been released.
+        return core.isClosed()
+                ? 0
+                : state.getSizeBytes() - state.extents.getHeldBytes() + state.extents.getStoredBytes();
     }
 
     @Override
