@@ -1,5 +1,7 @@
 package io.runflat.simulator;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.CodeProbes;
@@ -21,6 +23,7 @@ class ClusterSimulatorTest {
     private static final int PERMANENT_LOSS_SEED_COUNT = 40;
     private static final int METADATA_LOSS_SEED_COUNT = 40;
     private static final int FORCED_ELECTION_SEED_COUNT = 40;
+    private static final int TIERED_SEED_COUNT = 20;
 
     @Test
     void fixedSeedsKeepAllPromisesAndReachTheRareBranches() {
@@ -64,6 +67,31 @@ class ClusterSimulatorTest {
                 .toList();
 
         assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
+    }
+
+    @Test
+    void tieredTopicsKeepAllPromises() {
+        List<Result> results = LongStream.rangeClosed(1, TIERED_SEED_COUNT)
+                .boxed()
+                .flatMap(seed -> Stream.of(null, Scenario.FORCED_ELECTIONS)
+                        .<Supplier<Result>>map(scenario -> () -> ClusterSimulator.runSeed(seed, scenario, true, null)))
+                .toList()
+                .parallelStream()
+                .map(Supplier::get)
+                .toList();
+
+        assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
+        assertThat(ClusterSimulator.runSeed(1, null, true, null)).isEqualTo(results.getFirst());
+        assertThat(CodeProbes.getCounts())
+                .containsKeys(
+                        "check.object_deletion",
+                        "check.remote_range",
+                        "fault.object_damaged",
+                        "fault.store_outage",
+                        "replication.objects_expired",
+                        "replication.remote_lookup",
+                        "replication.remote_read",
+                        "storage.segment_evicted");
     }
 
     @Test

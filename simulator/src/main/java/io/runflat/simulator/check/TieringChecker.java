@@ -1,5 +1,6 @@
 package io.runflat.simulator.check;
 
+import java.util.Comparator;
 import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.common.CodeProbes;
@@ -143,7 +144,9 @@ public final class TieringChecker {
                 log.getPartitionId(),
                 log.getCommittedOffset(),
                 log.createOutline().markers());
-        List<ObjectKey> objects = tier.listObjects(log.getPartitionId());
+        List<ObjectKey> objects = tier.listObjects(log.getPartitionId()).stream()
+                .sorted(Comparator.comparingLong(ObjectKey::baseOffset))
+                .toList();
         ranges.forEach(range -> checkCopy(broker, log, range, objects));
     }
 

@@ -216,7 +216,7 @@ public final class AdminClient extends SimulatedClient {
                 && random.nextInt(4) == 0) {
             settings.put("retention.bytes", Integer.toString(Randomness.drawLogUniform(random, 4 << 10, 128 << 10)));
         }
-        if (cluster.findTier() != null && !name.equals(KeyValueChecker.TOPIC_NAME) && random.nextInt(4) > 0) {
+        if (cluster.findTier() != null && !settings.containsKey("cleanup.policy") && random.nextInt(4) > 0) {
             settings.putAll(drawTieredSettings());
         }
         var topic = new CreateTopicsRequest.Topic(
