@@ -1,5 +1,6 @@
 """SeaweedFS as a local S3 service. Needs `weed` on PATH, as after tools/install-clients."""
 
+import http.client
 import json
 import socket
 import subprocess
@@ -31,15 +32,23 @@ class Store:
         with (self.directory / "weed.log").open("a") as log:
             self.process = subprocess.Popen(["weed", *WEED_ARGUMENTS.split(), *ports], cwd=self.directory, stderr=log)
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
-        while not self.is_listening():
+        while not self.is_ready():
             if time.monotonic() > deadline:
                 self.kill_process()
                 raise SystemExit(f"SeaweedFS did not start within {START_TIMEOUT_SECONDS} s")
             time.sleep(0.2)
 
-    def is_listening(self):
-        with socket.socket() as connection:
-            return connection.connect_ex(("127.0.0.1", self.base_port)) == 0
+    def is_ready(self):
+        """The S3 port opens before a volume accepts writes, so this also writes through the filer."""
+        filer = http.client.HTTPConnection("127.0.0.1", self.base_port + PORT_OPTIONS.index("filer.port"), timeout=5)
+        try:
+            socket.create_connection(("127.0.0.1", self.base_port)).close()
+            filer.request("PUT", "/buckets/runflat/ready", bytes(1 << 16))
+            return filer.getresponse().status == http.HTTPStatus.CREATED
+        except OSError:
+            return False
+        finally:
+            filer.close()
 
     def kill_process(self):
         self.process.kill()

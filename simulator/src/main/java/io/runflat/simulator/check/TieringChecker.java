@@ -1,6 +1,5 @@
 package io.runflat.simulator.check;
 
-import java.util.Comparator;
 import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.common.CodeProbes;
@@ -20,6 +19,7 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RemoteHead;
 import io.runflat.storage.remote.StoreClient;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
