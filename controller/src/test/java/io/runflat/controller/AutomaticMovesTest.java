@@ -138,6 +138,38 @@ class AutomaticMovesTest {
     }
 
     @Test
+    void brokerWhoseShardsWaitGivesLeadersAwayInTwoSteps() {
+        addBrokers(3);
+        storage.addPartitions(30, 10, 1, 2, 3);
+        storage.partitionIds.forEach(partitionId -> storage.batchRates.put(partitionId, 1_000));
+        storage.releasePins();
+        storage.runIntervals(45);
+        assertThat(countLeaders()).containsEntry(1, 10L);
+
+        storage.shardDelaysMicros.put(1, 5_000L);
+        storage.runUntil(() -> countLeaders().get(1) < 10);
+        storage.runIntervals(3);
+        assertThat(countLeaders().get(1)).isBetween(7L, 8L);
+        storage.runIntervals(15);
+
+        assertThat(countLeaders().get(1)).isBetween(4L, 5L);
+        assertThat(storage.copyCount).isZero();
+        assertNothingMoves();
+    }
+
+    @Test
+    void delayThatAllBrokersShareMovesNothing() {
+        addBusyPartitions();
+        storage.releasePins();
+        storage.runIntervals(10);
+
+        IntStream.rangeClosed(1, 3)
+                .forEach(brokerId -> storage.shardDelaysMicros.put(brokerId, 4_000L + 1_000L * brokerId));
+
+        assertNothingMoves();
+    }
+
+    @Test
     void explicitAssignmentsStay() {
         addBusyPartitions();
         storage.addBroker(4, null, 1_000);

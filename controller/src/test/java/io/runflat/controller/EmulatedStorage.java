@@ -58,6 +58,7 @@ final class EmulatedStorage {
     final TestCluster cluster;
     final List<PartitionId> partitionIds = new ArrayList<>();
     final Map<PartitionId, Integer> batchRates = new HashMap<>();
+    final Map<Integer, Long> shardDelaysMicros = new HashMap<>();
     final Set<PartitionId> unsequencedIds = new HashSet<>();
     /** The replicas that were created after their partitions. */
     int copyCount;
@@ -353,6 +354,13 @@ final class EmulatedStorage {
                         directory.id, (long) getSpareMib(directory) << 20, (long) getStoredMib(directory) << 20))
                 .toList();
         cluster.send(new ReportLoadRequest(
-                broker.id(), broker.epoch(), new LoadReport(image.version(), directories, topics, copies)));
+                broker.id(),
+                broker.epoch(),
+                new LoadReport(
+                        image.version(),
+                        shardDelaysMicros.getOrDefault(broker.id(), 200L),
+                        directories,
+                        topics,
+                        copies)));
     }
 }

@@ -4,8 +4,12 @@ import static io.runflat.metadata.BrokerOverrides.CLUSTER_DEFAULT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
+import io.runflat.control.protocol.AlterReassignmentsRequest;
 import io.runflat.control.protocol.AlterReplicaDirectoriesRequest;
 import io.runflat.control.protocol.ControllerError;
+import io.runflat.control.protocol.CreatePartitionsRequest;
 import io.runflat.control.protocol.Outcome;
 import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.metadata.BalancerMode;
@@ -360,6 +364,46 @@ class RequestedMovesTest {
         storage.runUntil(this::hasNoDirectoryTarget);
 
         assertThat(storage.getPartition(0).getCompleteIsr()).hasSize(3);
+    }
+
+    @Test
+    void cancellationDoesNotLeaveARelocatedPartitionWithoutItsReplica() {
+        startRelocation(3);
+        storage.runUntil(() -> storage.copyCount == 1);
+        var cancellation = new AlterReassignmentsRequest.Reassignment(storage.partitionIds.getFirst(), null);
+
+        assertThat(storage.cluster
+                        .send(new AlterReassignmentsRequest(List.of(cancellation), true))
+                        .outcomes())
+                .containsExactly(Outcome.SUCCESS);
+        storage.runUntil(this::hasNoDirectoryTarget);
+
+        assertThat(storage.getPartition(0).getCompleteIsr()).containsExactlyInAnyOrder(1, 2, 3);
+    }
+
+    @Test
+    void drainDuringARelocationKeepsTheReplicationFactor() {
+        startRelocation(3);
+        storage.startDrain(2);
+        storage.runIntervals(2);
+
+        storage.addBroker(4, null, 1_000);
+        storage.drainBroker(2);
+
+        assertThat(storage.getPartition(0).getCompleteIsr()).containsExactlyInAnyOrder(1, 3, 4);
+    }
+
+    @Test
+    void partitionsThatAreAddedDuringARelocationGetAllReplicas() {
+        startRelocation(3);
+        storage.runUntil(() -> storage.copyCount == 1);
+        TopicId topicId = storage.partitionIds.getFirst().topicId();
+
+        storage.cluster.send(
+                new CreatePartitionsRequest(List.of(new CreatePartitionsRequest.Topic(topicId, 2, List.of())), false));
+
+        assertThat(storage.cluster.getPartition(new PartitionId(topicId, 1)).replicas())
+                .hasSize(3);
     }
 
     @Test

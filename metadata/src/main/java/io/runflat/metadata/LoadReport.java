@@ -10,10 +10,16 @@ import org.jspecify.annotations.Nullable;
  * What one broker has measured since its previous report. Never written to the log.
  *
  * @param metadataVersion every shard had applied it before the measurement
+ * @param shardDelayMicros the mean time for which a due timer has waited, on the shard where that is highest
  * @param topics the partitions that the broker leads, without those that have neither data nor traffic
  * @param copies the replicas that are incomplete, or not admitted
  */
-public record LoadReport(long metadataVersion, List<Directory> directories, List<Topic> topics, List<Copy> copies) {
+public record LoadReport(
+        long metadataVersion,
+        long shardDelayMicros,
+        List<Directory> directories,
+        List<Topic> topics,
+        List<Copy> copies) {
     /**
      * @param spareBytes the free space above the level at which copies pause; negative below it
      * @param storedBytes the total of its replicas

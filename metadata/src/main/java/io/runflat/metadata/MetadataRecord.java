@@ -116,6 +116,7 @@ public sealed interface MetadataRecord {
      * @param requested whether an operator has asked for it, so that an existing replica must move there
      * @param relocation present from the start of the reassignment that removes the existing replica until the start of
      *     the one that adds it again
+     * @param replicationFactor the replica count that the controller restores before it removes this record
      */
     @WireTag(76)
     record DirectoryTarget(
@@ -123,7 +124,8 @@ public sealed interface MetadataRecord {
             int brokerId,
             DirectoryId directoryId,
             boolean requested,
-            @Nullable Relocation relocation)
+            @Nullable Relocation relocation,
+            int replicationFactor)
             implements MetadataRecord {
         /**
          * @param replicaIndex the broker's position among the replicas
@@ -132,7 +134,7 @@ public sealed interface MetadataRecord {
         public record Relocation(int replicaIndex, int temporaryBrokerId) {}
 
         public DirectoryTarget withRelocation(@Nullable Relocation newRelocation) {
-            return new DirectoryTarget(partitionId, brokerId, directoryId, requested, newRelocation);
+            return new DirectoryTarget(partitionId, brokerId, directoryId, requested, newRelocation, replicationFactor);
         }
     }
 

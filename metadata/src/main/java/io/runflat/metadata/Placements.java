@@ -38,6 +38,15 @@ public record Placements(
         return null;
     }
 
+    /** Returns the replica count before the current reassignment, including a replica that a relocation has removed. */
+    public int getReplicationFactor(PartitionId partitionId, PartitionInfo partition) {
+        int factor = partition.getOriginalReplicas().size();
+        for (DirectoryTarget target : getDirectoryTargets(partitionId)) {
+            factor = Math.max(factor, target.replicationFactor());
+        }
+        return factor;
+    }
+
     public Stream<DirectoryTarget> streamDirectoryTargets() {
         return directoryTargets.values().stream().flatMap(List::stream);
     }

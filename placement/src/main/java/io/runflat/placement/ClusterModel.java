@@ -98,7 +98,8 @@ final class ClusterModel {
         }
         input.placements().streamDirectoryTargets().forEach(target -> {
             PlannedPartition partition = findPartition(target.partitionId());
-            if (partition != null && target.relocation() != null) {
+            if (partition != null
+                    && (target.relocation() != null || partition.replicas.size() < target.replicationFactor())) {
                 partition.relocating = true;
             }
         });

@@ -25,7 +25,7 @@ final class DrainPlanner {
     void planDrain(PlannedBroker source) {
         for (PlannedPartition partition :
                 source.listPartitions().stream().sorted(LARGEST_FIRST).toList()) {
-            if (partition.isCancelling()) {
+            if (partition.isCancelling() || partition.relocating) {
                 continue;
             }
             PlannedBroker destination = model.selectDestination(partition, source.id, /* isOptional= */ false);

@@ -70,7 +70,7 @@ final class LoadModel {
     private final Map<Integer, BrokerLoad> brokersById = new HashMap<>();
     private @Nullable PlannedPartition heaviestPartition;
 
-    LoadModel(ClusterModel model) {
+    LoadModel(ClusterModel model, BrokerWeights weights) {
         this.model = model;
         Map<Integer, double[]> indexLoadsByShardCount = new TreeMap<>();
         for (PlannedBroker planned : model.destinations) {
@@ -90,17 +90,21 @@ final class LoadModel {
                 }
             }
         }
+        double totalWeight = shards.stream()
+                .mapToDouble(shard -> weights.getWeight(shard.broker.planned.id))
+                .sum();
         double meanLoad = Math.max(
                 Double.MIN_NORMAL,
-                shards.stream().mapToDouble(shard -> shard.load).average().orElse(0));
+                shards.stream().mapToDouble(shard -> shard.load).sum() / totalWeight);
         for (BrokerLoad broker : brokers) {
             int shardCount = broker.shards.length;
             double[] indexLoads = Objects.requireNonNull(indexLoadsByShardCount.get(shardCount));
-            broker.fairLoad = meanLoad * shardCount;
+            double weight = weights.getWeight(broker.planned.id);
+            broker.fairLoad = weight * meanLoad * shardCount;
             broker.initialRatio = broker.getRatio();
             for (int index = 0; index < shardCount; index++) {
                 ShardLoad shard = broker.shards[index];
-                shard.fairLoad = Math.max(meanLoad, indexLoads[index] * shardCount / shards.size());
+                shard.fairLoad = weight * Math.max(meanLoad, indexLoads[index] * shardCount / totalWeight);
                 shard.initialRatio = shard.getRatio();
             }
         }

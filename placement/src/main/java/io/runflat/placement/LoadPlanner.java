@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoadPlanner {
     /** A resource above this multiple of its fair share needs relief. */
-    private static final double START_RATIO = 1.10;
+    static final double START_RATIO = 1.10;
     /** Replaces {@link #START_RATIO} while an earlier plan is unfinished. Replicas move off resources above it. */
     private static final double CONTINUATION_RATIO = 1.05;
     /** Resources above this give leaders away, which makes room for those of their busier peers. */

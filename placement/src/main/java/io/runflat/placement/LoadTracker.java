@@ -43,6 +43,8 @@ public final class LoadTracker {
         private PartitionLoad load = PartitionLoad.NONE;
     }
 
+    final BrokerWeights weights = new BrokerWeights();
+
     private final long windowMs;
     private final Map<TopicId, Map<Integer, History>> historiesByTopic = new HashMap<>();
     private final Map<Integer, BrokerSpace> spacesByBroker = new HashMap<>();
@@ -54,6 +56,7 @@ public final class LoadTracker {
     }
 
     public void addReport(int brokerId, long brokerEpoch, LoadReport report) {
+        weights.addReport(brokerId, brokerEpoch, report.shardDelayMicros());
         BrokerSpace previous = spacesByBroker.get(brokerId);
         Map<DirectoryId, Integer> highUseCounts = new HashMap<>();
         for (LoadReport.Directory directory : report.directories()) {
@@ -103,6 +106,7 @@ public final class LoadTracker {
     /** Forgets what {@code image} no longer has. */
     void retainExisting(ClusterImage image) {
         historiesByTopic.keySet().removeIf(topicId -> !image.topics().containsKey(topicId));
+        weights.retainBrokers(image.brokers().keySet());
         spacesByBroker.keySet().retainAll(image.brokers().keySet());
         additions.removeIf(addition -> !image.brokers().containsKey(addition.brokerId()));
     }

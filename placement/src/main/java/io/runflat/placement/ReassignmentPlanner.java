@@ -22,10 +22,18 @@ import java.util.stream.Stream;
 public final class ReassignmentPlanner {
     private ReassignmentPlanner() {}
 
+    /** Also advances the {@link BrokerWeights} of {@code load}, for the next plan. */
     public static Plan createPlan(PlanningInput input, LoadTracker load) {
         load.retainExisting(input.image());
         ClusterModel model = new ClusterModel(input, load);
-        LoadModel loads = new LoadModel(model);
+        LoadModel loads = new LoadModel(model, load.weights);
+        for (LoadModel.BrokerLoad broker : loads.brokers) {
+            load.weights.updateWeight(
+                    broker.planned.id,
+                    input.mode() != BalancerMode.OFF
+                            && loads.isBusy(broker)
+                            && broker.getRatio() <= LoadPlanner.START_RATIO);
+        }
         Plan.Imbalance imbalance = loads.describeImbalance();
         new RedirectionPlanner(model).planRedirections();
         DrainPlanner drains = new DrainPlanner(model);

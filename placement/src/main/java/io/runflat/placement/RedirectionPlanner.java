@@ -84,8 +84,8 @@ final class RedirectionPlanner {
     /** An operator's own reassignment is not. */
     private boolean isRedirectable(PlannedPartition partition, int brokerId) {
         return partition.isDestination(brokerId)
-                && !partition.relocating
                 && (!partition.pinned
+                        || partition.relocating
                         || isDrainMove(partition)
                         || !partition.info.addingReplicas().contains(brokerId)
                         || input.placements().findDirectoryTarget(partition.id, brokerId) != null);

@@ -87,7 +87,7 @@ final class LoadedCluster {
         List<LoadReport.Topic> topics = samples.entrySet().stream()
                 .map(entry -> new LoadReport.Topic(entry.getKey(), entry.getValue()))
                 .toList();
-        load.addReport(0, 1, new LoadReport(version, List.of(), topics, List.of()));
+        load.addReport(0, 1, new LoadReport(version, 0, List.of(), topics, List.of()));
     }
 
     Plan createPlan(BalancerMode mode, Set<Integer> drainedIds) {

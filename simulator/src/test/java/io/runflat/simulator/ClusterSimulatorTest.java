@@ -22,6 +22,7 @@ class ClusterSimulatorTest {
     private static final int PRODUCER_EXPIRY_SEED_COUNT = 40;
     private static final int PERMANENT_LOSS_SEED_COUNT = 40;
     private static final int METADATA_LOSS_SEED_COUNT = 40;
+    private static final int BALANCING_SEED_COUNT = 20;
     private static final int FORCED_ELECTION_SEED_COUNT = 40;
     private static final int TIERED_SEED_COUNT = 20;
 
@@ -57,6 +58,21 @@ class ClusterSimulatorTest {
                 .toList();
 
         assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
+    }
+
+    @Test
+    void movesKeepAllRecordsAndReplicas() {
+        List<Result> results = LongStream.rangeClosed(1, BALANCING_SEED_COUNT)
+                .parallel()
+                .mapToObj(seed -> ClusterSimulator.runSeed(seed, Scenario.BALANCING, null))
+                .toList();
+
+        assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
+        assertThat(CodeProbes.getCounts())
+                .containsKeys(
+                        "controller.move_for_drain",
+                        "controller.move_for_load",
+                        "controller.relocated_replica_restored");
     }
 
     @Test

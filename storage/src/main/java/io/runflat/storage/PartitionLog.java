@@ -67,7 +67,7 @@ public interface PartitionLog extends BatchReader {
 
     long getSizeBytes();
 
-    /** Like {@link #getSizeBytes}, but counts the segments after their compression. */
+    /** Estimates the disk space of the log, after compression. It reads no batch, so a closed log answers too. */
     long getStoredBytes();
 
     EpochHistory getEpochHistory();

@@ -195,8 +195,10 @@ public final class TopicControl {
                         "Topic " + topic.getName() + " has " + currentCount + " partitions; the requested count "
                                 + extension.partitionCount() + " is not higher");
             }
-            int replicationFactor =
-                    topic.getPartitions().getFirst().getOriginalReplicas().size();
+            int replicationFactor = state.getPlacements()
+                    .getReplicationFactor(
+                            new PartitionId(topic.getId(), 0),
+                            topic.getPartitions().getFirst());
             Layout layout =
                     new Layout(extension.partitionCount() - currentCount, replicationFactor, extension.assignments());
             List<List<Integer>> assignments = placePartitions(layout, topic.getPartitions(), 0, placer, capacity);

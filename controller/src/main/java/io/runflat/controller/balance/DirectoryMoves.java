@@ -25,6 +25,7 @@ import io.runflat.placement.ReassignmentPlanner;
 import io.runflat.placement.ReplicaPlacer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,7 +81,13 @@ final class DirectoryMoves {
                     ControllerError.INVALID_REPLICA_ASSIGNMENT,
                     "The partition has no replica to spare, and no other broker can hold it during the move");
         }
-        writer.writeRecord(new DirectoryTarget(partitionId, brokerId, directoryId, /* requested= */ true, relocation));
+        writer.writeRecord(new DirectoryTarget(
+                partitionId,
+                brokerId,
+                directoryId,
+                /* requested= */ true,
+                relocation,
+                previous == null ? 0 : previous.replicationFactor()));
     }
 
     /** Called together with the start of {@code move}. */
@@ -97,8 +104,13 @@ final class DirectoryMoves {
             }
             if (relocation != null || state.getBroker(brokerId).directories().size() > 1) {
                 boolean isRequested = move.reason() == Move.Reason.REQUESTED_DIRECTORY && relocation != null;
-                writer.writeRecord(
-                        new DirectoryTarget(move.partitionId(), brokerId, directoryId, isRequested, relocation));
+                writer.writeRecord(new DirectoryTarget(
+                        move.partitionId(),
+                        brokerId,
+                        directoryId,
+                        isRequested,
+                        relocation,
+                        move.replicas().size()));
             }
         });
     }
@@ -108,9 +120,16 @@ final class DirectoryMoves {
      * keep the replica.
      */
     void handleReassignment(AlterReassignmentsRequest.Reassignment reassignment) {
+        List<Integer> targetIds = reassignment.targetReplicas();
         for (DirectoryTarget target : state.getPlacements().getDirectoryTargets(reassignment.partitionId())) {
-            if (target.relocation() != null && reassignment.targetReplicas() != null) {
-                writer.writeRecord(target.withRelocation(null));
+            if (targetIds != null) {
+                writer.writeRecord(new DirectoryTarget(
+                        target.partitionId(),
+                        target.brokerId(),
+                        target.directoryId(),
+                        target.requested(),
+                        /* relocation= */ null,
+                        Math.min(target.replicationFactor(), targetIds.size())));
             }
         }
     }
@@ -123,8 +142,17 @@ final class DirectoryMoves {
         state.getPlacements().streamDirectoryTargets().forEach(target -> {
             PartitionInfo partition = Objects.requireNonNull(state.findPartition(target.partitionId()));
             Relocation relocation = target.relocation();
-            if (relocation != null) {
-                advanceRelocation(target, relocation, partition);
+            boolean lacksReplica = partition.getOriginalReplicas().size() < target.replicationFactor();
+            if (!partition.targetReplicas().isEmpty()) {
+                if (relocation != null) {
+                    cancelIfUnsafe(target, partition);
+                } else if (!lacksReplica && isObsolete(target, partition)) {
+                    removeTarget(target);
+                }
+            } else if (lacksReplica) {
+                addMissingReplica(target, partition);
+            } else if (relocation != null) {
+                replaceTemporaryReplica(target, relocation, partition);
             } else if (isObsolete(target, partition)) {
                 removeTarget(target);
             }
@@ -142,64 +170,72 @@ final class DirectoryMoves {
                         || state.getBroker(brokerId).findDirectory(target.directoryId()) == null);
     }
 
-    private void advanceRelocation(DirectoryTarget target, Relocation relocation, PartitionInfo partition) {
-        if (!partition.targetReplicas().isEmpty()) {
-            cancelIfUnsafe(target, partition);
-        } else if (partition.getAssignedReplicas().contains(target.brokerId())) {
-            writer.writeRecord(target.withRelocation(null));
-        } else {
-            restoreReplica(target, relocation, partition);
-        }
-    }
-
-    /** The replica stays if the partition has lost the others' redundancy, or if the directory cannot take it. */
+    /** The replica stays if another one is out of service. */
     private void cancelIfUnsafe(DirectoryTarget target, PartitionInfo partition) {
         List<Integer> originalIds = partition.getOriginalReplicas();
-        if (!partition.targetReplicas().equals(originalIds)
-                && originalIds.contains(target.brokerId())
-                && !state.getBrokerOverrides().isCordoned(target.brokerId())
-                && ReplicaCondition.evaluateCandidate(state.getBroker(target.brokerId()), target.directoryId())
-                        != ReplicaCondition.UNAVAILABLE
+        if (originalIds.contains(target.brokerId())
                 && partition.targetReplicas().stream()
                         .anyMatch(id ->
                                 ReplicaCondition.evaluateCandidate(state.getBroker(id), partition.getDirectoryId(id))
                                         != ReplicaCondition.HEALTHY)) {
             CodeProbes.recordHit("controller.relocation_cancelled");
-            reassignments.writeTargets(target.partitionId(), partition, originalIds);
+            endRelocation(target, partition, originalIds);
+        }
+    }
+
+    private void replaceTemporaryReplica(DirectoryTarget target, Relocation relocation, PartitionInfo partition) {
+        List<Integer> brokerIds = new ArrayList<>(ReassignmentPlanner.getFinalReplicas(partition));
+        if (!isUsable(target)
+                || brokerIds.contains(target.brokerId())
+                || !brokerIds.contains(relocation.temporaryBrokerId())) {
             writer.writeRecord(target.withRelocation(null));
+        } else if (hasAppliedRemoval(target)) {
+            CodeProbes.recordHit("controller.relocated_replica_restored");
+            Collections.replaceAll(brokerIds, relocation.temporaryBrokerId(), target.brokerId());
+            endRelocation(target, partition, brokerIds);
         }
     }
 
     /**
-     * A broker that missed the removal would keep its log in the old directory. A partition that lacks a replica does
-     * not wait for a broker that is out of service, so that the replica can get a substitute.
+     * Does not wait for a broker that is out of service, so that the replica can get a substitute. Another broker takes
+     * its position if it has been unregistered, or has got the partition again by other means.
      */
-    private void restoreReplica(DirectoryTarget target, Relocation relocation, PartitionInfo partition) {
-        int brokerId = target.brokerId();
-        BrokerInfo broker = state.findBroker(brokerId);
-        boolean isUsable = broker != null
-                && broker.isHealthy(target.directoryId())
-                && !state.getBrokerOverrides().isCordoned(brokerId);
+    private void addMissingReplica(DirectoryTarget target, PartitionInfo partition) {
+        if (isUsable(target) && !hasAppliedRemoval(target)) {
+            return;
+        }
         List<Integer> brokerIds = new ArrayList<>(ReassignmentPlanner.getFinalReplicas(partition));
-        boolean lacksReplica = relocation.temporaryBrokerId() == NO_BROKER;
-        if (broker == null
-                || brokerIds.contains(brokerId)
-                || (!lacksReplica && (!isUsable || !brokerIds.contains(relocation.temporaryBrokerId())))) {
-            removeTarget(target);
-            return;
-        }
-        long removalVersion = removalVersions.computeIfAbsent(target, _ -> writer.getWrittenVersion());
-        if (isUsable && appliedVersions.applyAsLong(brokerId) < removalVersion) {
-            return;
-        }
-        if (lacksReplica) {
-            brokerIds.add(Math.min(relocation.replicaIndex(), brokerIds.size()), brokerId);
-        } else {
-            Collections.replaceAll(brokerIds, relocation.temporaryBrokerId(), brokerId);
-        }
-        CodeProbes.recordHit("controller.relocated_replica_restored");
+        state.getBrokers().stream()
+                .filter(broker -> !brokerIds.contains(broker.id()))
+                .min(Comparator.comparing((BrokerInfo broker) -> broker.id() != target.brokerId())
+                        .thenComparing(broker -> state.getBrokerOverrides().isCordoned(broker.id()))
+                        .thenComparing(BrokerInfo::fenced))
+                .ifPresent(broker -> {
+                    CodeProbes.recordHit("controller.relocated_replica_restored");
+                    Relocation relocation = target.relocation();
+                    int index = relocation == null ? brokerIds.size() : relocation.replicaIndex();
+                    brokerIds.add(Math.min(index, brokerIds.size()), broker.id());
+                    endRelocation(target, partition, brokerIds);
+                });
+    }
+
+    private boolean isUsable(DirectoryTarget target) {
+        BrokerInfo broker = state.findBroker(target.brokerId());
+        return broker != null
+                && broker.isHealthy(target.directoryId())
+                && !state.getBrokerOverrides().isCordoned(broker.id());
+    }
+
+    /** A broker that missed the removal would keep its log in the old directory. */
+    private boolean hasAppliedRemoval(DirectoryTarget target) {
+        return appliedVersions.applyAsLong(target.brokerId())
+                >= removalVersions.computeIfAbsent(target, _ -> writer.getWrittenVersion());
+    }
+
+    private void endRelocation(DirectoryTarget target, PartitionInfo partition, List<Integer> brokerIds) {
         reassignments.writeTargets(target.partitionId(), partition, brokerIds);
         writer.writeRecord(target.withRelocation(null));
+        removalVersions.remove(target);
     }
 
     private void removeTarget(DirectoryTarget target) {

@@ -48,11 +48,12 @@ public final class Reassignments {
         } else {
             TopicValidation.checkReplicas(state, targetReplicas, partition.getAssignedReplicas());
         }
-        if (!allowFactorChange && targetReplicas.size() != originalReplicas.size()) {
+        int factor = state.getPlacements().getReplicationFactor(reassignment.partitionId(), partition);
+        if (!allowFactorChange && reassignment.targetReplicas() != null && targetReplicas.size() != factor) {
             throw new RejectionException(
                     ControllerError.INVALID_REPLICATION_FACTOR,
-                    "The reassignment changes the replication factor from " + originalReplicas.size() + " to "
-                            + targetReplicas.size() + ", which the request does not allow");
+                    "The reassignment changes the replication factor from " + factor + " to " + targetReplicas.size()
+                            + ", which the request does not allow");
         }
         capacity.reserveAddedReplicas(targetReplicas.stream()
                 .filter(id -> !partition.replicas().contains(id))

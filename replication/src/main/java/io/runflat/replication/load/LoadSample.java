@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Collects one {@link LoadReport}. The shards use it one after the other. */
@@ -18,7 +19,13 @@ public final class LoadSample {
     private final List<LoadReport.Copy> copies = new ArrayList<>();
     private final Map<DirectoryId, Long> storedBytesByDirectory = new HashMap<>();
 
+    private long shardDelayNanos;
+
     LoadSample() {}
+
+    public void addShardDelay(long delayNanos) {
+        shardDelayNanos = Math.max(shardDelayNanos, delayNanos);
+    }
 
     /** {@code traffic} is null unless the replica leads. */
     public void addReplica(ReplicaState replica, @Nullable TrafficCounter traffic) {
@@ -42,6 +49,7 @@ public final class LoadSample {
     LoadReport createReport(long metadataVersion, List<DataDirectory> directories) {
         return new LoadReport(
                 metadataVersion,
+                TimeUnit.NANOSECONDS.toMicros(shardDelayNanos),
                 directories.stream()
                         .map(directory -> new LoadReport.Directory(
                                 directory.getId(),

@@ -381,6 +381,7 @@ final class ReplicaShard implements Shard, LoadReporter.Source {
 
     @Override
     public void sampleReplicas(LoadSample sample) {
+        sample.addShardDelay(context.getTicker().takeMeanDelayNanos());
         replicas.values().forEach(replica -> sample.addReplica(replica.getState(), replica.findTraffic()));
     }
 

@@ -19,12 +19,17 @@ public final class Ticker {
     private static final int MIN_TASKS_PER_TICK = 128;
     private static final int MAX_TICKS_PER_ROUND = 4;
 
+    /** One pause does not dominate the mean delay. */
+    private static final long MAX_COUNTED_DELAY_NANOS = 50_000_000;
+
     private final EventLoop loop;
     private List<Task> activeTasks = new ArrayList<>();
     private List<Task> runningTasks = new ArrayList<>();
     private int nextTaskIndex;
     private long lastTickMs;
     private long timeMs;
+    private long delaySumNanos;
+    private long delaySampleCount;
     private long lastPauseEndMs = Long.MIN_VALUE;
 
     public final class Task {
@@ -47,11 +52,25 @@ public final class Ticker {
     Ticker(EventLoop loop) {
         this.loop = loop;
         this.lastTickMs = loop.getClock().getMonotonicMs();
-        loop.getDelaySampler().addListener(INTERVAL_MS, _ -> runTick());
+        loop.getDelaySampler().addListener(INTERVAL_MS, delayNanos -> {
+            delaySumNanos += Math.min(delayNanos, MAX_COUNTED_DELAY_NANOS);
+            delaySampleCount++;
+            runTick();
+        });
     }
 
     public Task createTask(BooleanSupplier action) {
         return new Task(action);
+    }
+
+    /**
+     * Returns by how much the ticks since the previous call were late, on average. That includes waiting for a core.
+     */
+    public long takeMeanDelayNanos() {
+        long meanNanos = delaySumNanos / Math.max(1, delaySampleCount);
+        delaySumNanos = 0;
+        delaySampleCount = 0;
+        return meanNanos;
     }
 
     public long getTimeMs() {

@@ -8,9 +8,11 @@ import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.placement.DirectoryPlanner;
 import io.runflat.placement.ReassignmentPlanner;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shards;
+import io.runflat.simulator.cluster.Scenario;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
 import io.runflat.simulator.cluster.SimulatedDisk;
@@ -58,6 +60,9 @@ public final class ConvergenceChecker {
                 .filter(broker -> broker.impairment() != null
                         && !cluster.getBroker(broker.id()).isLost())
                 .forEach(broker -> problems.add("Broker " + broker.id() + " is demoted for " + broker.impairment()));
+        if (cluster.getConfig().scenario() == Scenario.BALANCING) {
+            problems.addAll(findUnfinishedMoves(image));
+        }
         for (PartitionId partitionId : listPartitions(image)) {
             PartitionInfo info = Objects.requireNonNull(image.findPartition(partitionId));
             List<Integer> survivors = listSurvivingReplicas(image, info);
@@ -74,6 +79,33 @@ public final class ConvergenceChecker {
             }
         }
         return problems;
+    }
+
+    /** Every request must complete, and no move may have cost a partition a replica. */
+    private static List<String> findUnfinishedMoves(ClusterImage image) {
+        List<String> problems = new ArrayList<>();
+        if (image.overrides().isRebalancing()
+                || image.brokers().keySet().stream().anyMatch(image.overrides()::isDraining)) {
+            problems.add("A drain or rebalance is unfinished: " + image.overrides());
+        }
+        image.placements()
+                .streamDirectoryTargets()
+                .filter(target -> canRelocate(image, Objects.requireNonNull(image.findPartition(target.partitionId()))))
+                .forEach(target -> problems.add(target + " is unfinished"));
+        listPartitions(image).stream()
+                .filter(id -> Objects.requireNonNull(image.findPartition(id))
+                                .replicas()
+                                .size()
+                        < 3)
+                .forEach(id -> problems.add(id + " has lost a replica: " + image.findPartition(id)));
+        return problems;
+    }
+
+    private static boolean canRelocate(ClusterImage image, PartitionInfo partition) {
+        return DirectoryPlanner.canSpareReplica(partition)
+                || image.brokers().keySet().stream()
+                        .anyMatch(id -> !partition.replicas().contains(id)
+                                && !image.overrides().isCordoned(id));
     }
 
     private List<Integer> listSurvivingReplicas(ClusterImage image, PartitionInfo info) {

@@ -41,7 +41,12 @@ public enum Scenario {
      * Like {@link #MIXED} without lost data, while records are deleted and outdated replicas win forced elections. Only
      * the promises about deletions hold. Runs only on request.
      */
-    FORCED_ELECTIONS(0);
+    FORCED_ELECTIONS(0),
+    /**
+     * Like {@link #MIXED}, while the balancer reacts to any load within a second, and an operator drains, rebalances
+     * and changes directories. Runs only on request.
+     */
+    BALANCING(0);
 
     private final int weight;
 

@@ -3,12 +3,15 @@ package io.runflat.simulator.cluster;
 import io.runflat.common.EventLoop;
 import io.runflat.controller.ControllerConfig;
 import io.runflat.controller.balance.BalancerConfig;
+import io.runflat.metadata.BalancerMode;
 import io.runflat.server.node.ControllerNode;
 import io.runflat.testkit.SimulatedProcess;
 import io.runflat.transport.Transport;
 
 /** A machine that runs the production {@link ControllerNode} on the {@link SimulatedQuorum}. */
 public final class SimulatedController extends SimulatedMachine {
+    private static final BalancerConfig EAGER_BALANCER =
+            new BalancerConfig(BalancerMode.ALL, /* intervalMs= */ 200, /* minBrokerLoad= */ 1e-9);
 
     SimulatedController(SimulatedCluster cluster, int nodeId) {
         super(cluster, "controller", nodeId);
@@ -28,7 +31,7 @@ public final class SimulatedController extends SimulatedMachine {
                 ControllerConfig.DEFAULT_LEADER_REBALANCE_INTERVAL_MS,
                 cluster.getConfig().witnessIntervalMs(),
                 cluster.getConfig().substitutes(),
-                BalancerConfig.DEFAULT,
+                cluster.getConfig().scenario() == Scenario.BALANCING ? EAGER_BALANCER : BalancerConfig.DEFAULT,
                 ControllerConfig.DEFAULT_HEAP_BYTES,
                 cluster.getAcceptedLossVersion(),
                 cluster.getBrokers().stream().map(SimulatedBroker::getNodeId).toList());

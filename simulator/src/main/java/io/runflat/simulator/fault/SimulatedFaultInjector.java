@@ -65,6 +65,9 @@ public final class SimulatedFaultInjector {
         if (tier != null) {
             new StoreFaults(cluster, tier, timer).scheduleNextFault();
         }
+        if (cluster.getConfig().scenario() == Scenario.BALANCING) {
+            new RequestedMoves(cluster, timer).scheduleRequest();
+        }
         active = !cluster.getConfig().faultTypes().isEmpty();
         cluster.addImageListener(this::followMetadataChange);
         if (cluster.getConfig().scenario() == Scenario.METADATA_LOSS) {

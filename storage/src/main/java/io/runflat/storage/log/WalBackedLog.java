@@ -128,10 +128,7 @@ final class WalBackedLog implements PartitionLog {
 
     @Override
     public long getStoredBytes() {
-        // The memory of a closed log may have been released.
-        return core.isClosed()
-                ? 0
-                : state.getSizeBytes() - state.extents.getHeldBytes() + state.extents.getStoredBytes();
+        return state.extents.getStoredBytes() + state.tail.getUnflushedBytes();
     }
 
     @Override

@@ -79,6 +79,10 @@ public final class LogTail {
         return Math.min(committedPosition, unjournaledPosition) - flushedPosition;
     }
 
+    public long getUnflushedBytes() {
+        return endPosition - flushedPosition;
+    }
+
     public long getUncommittedBytes() {
         return endPosition - committedPosition;
     }
