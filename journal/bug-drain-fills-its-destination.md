@@ -1,6 +1,6 @@
 # A drain that fills its own destination does not end
 
-**Partly open. Found by** a tester, which is a model. A partition of 180 MB moved to a volume of 256 MiB, and the copy stopped with 59 MiB free.
+**Fixed** by [moves in the controller](decisions/balancing.md); the rest is the earlier state. **Found by** a tester, which is a model. A partition of 180 MB moved to a volume of 256 MiB, and the copy stopped with 59 MiB free.
 Two runs reached their timeouts without naming a reason, although another broker had space. Nothing is lost.
 
 **Cause.** Backfill pauses one reserve before the directory is full (`BackfillPlan.isPaused`). The metadata still shows a healthy directory,

@@ -10,6 +10,7 @@ the ring of [placement.md](placement.md) also gives every broker many peers.
 The plan is a function of the metadata, and counts a reassignment in progress as complete. The command starts a few moves
 per broker and reads their progress from the metadata, so running it again resumes it. A plan stored in the controller would
 survive the command, but needs records, cancellation and planning on the controller's loop. It was not built.
+The controller has since [taken over the moves](decisions/balancing.md), still without a stored plan.
 
 A drain is marked with Kafka's own `cordoned.log.dirs=*`, so one record type carries both the cordon and the rates.
 

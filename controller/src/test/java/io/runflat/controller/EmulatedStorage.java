@@ -3,6 +3,7 @@ package io.runflat.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryId;
+import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.AlterBrokerConfigsRequest;
 import io.runflat.control.protocol.AlterPartitionsRequest;
@@ -16,6 +17,7 @@ import io.runflat.control.protocol.BalancerStatus;
 import io.runflat.control.protocol.DescribeQuorumRequest;
 import io.runflat.control.protocol.Outcome;
 import io.runflat.control.protocol.ReportLoadRequest;
+import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.controller.balance.BalancerConfig;
 import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.metadata.BalancerMode;
@@ -23,6 +25,7 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.CommitRule;
 import io.runflat.metadata.LoadReport;
 import io.runflat.metadata.PartitionInfo;
 import java.util.ArrayList;
@@ -198,7 +201,7 @@ final class EmulatedStorage {
         long deadlineMs = cluster.scheduler.getNowMs() + 60_000;
         while (!condition.getAsBoolean()) {
             if (cluster.scheduler.getNowMs() >= deadlineMs) {
-                throw new AssertionError("Timed out with " + getStatus() + " and " + listAssignments());
+                throw new AssertionError("Timed out with " + getStatus() + " and " + listPartitions());
             }
             runStep();
         }
@@ -291,6 +294,10 @@ final class EmulatedStorage {
     private void proposeChange(ClusterImage image, PartitionId partitionId) {
         PartitionInfo info = image.findPartition(partitionId);
         if (info.recovering()) {
+            info.replicas().stream()
+                    .map(id -> image.brokers().get(id))
+                    .filter(broker -> !broker.fenced())
+                    .forEach(broker -> reportPosition(partitionId, info, broker));
             return;
         }
         List<Integer> isr = new ArrayList<>(info.isr());
@@ -312,6 +319,8 @@ final class EmulatedStorage {
             action = Action.CHANGE_ISR;
         } else if (info.handoverTarget() != PartitionInfo.NO_BROKER) {
             action = Action.COMPLETE_HANDOVER;
+        } else if (info.commitRule() == CommitRule.LEAVING_QUORUM) {
+            action = Action.CONFIRM_COMMIT_RULE;
         } else if (info.areTargetsReady()) {
             action = Action.COMPLETE_REASSIGNMENT;
             isr = info.getTargetIsr();
@@ -328,6 +337,23 @@ final class EmulatedStorage {
             List<Integer> targetIds = cluster.getPartition(partitionId).replicas();
             logs.keySet().removeIf(id -> id.partitionId().equals(partitionId) && !targetIds.contains(id.brokerId()));
         }
+    }
+
+    private void reportPosition(PartitionId partitionId, PartitionInfo info, BrokerInfo broker) {
+        ReplicaId replicaId = new ReplicaId(partitionId, broker.id());
+        var reply = new ReportPositionsRequest.Reply(
+                partitionId,
+                info.leaderEpoch(),
+                logs.get(replicaId).directory.id,
+                new LogPosition(0, 1),
+                0L,
+                !isComplete(replicaId),
+                null,
+                false,
+                null,
+                null,
+                info.isr().contains(broker.id()));
+        cluster.send(new ReportPositionsRequest(broker.id(), broker.epoch(), List.of(reply)));
     }
 
     private void sendReport(ClusterImage image, BrokerInfo broker) {

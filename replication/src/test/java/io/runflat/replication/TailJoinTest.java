@@ -3,10 +3,10 @@ package io.runflat.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.CodeProbes;
-import io.runflat.common.DirectoryHealth;
 import io.runflat.control.protocol.AlterPartitionsRequest.Action;
 import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.metadata.Impairment;
+import io.runflat.metadata.LoadReport;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.Substitute.Role;
@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Broker 3 has the first 10 of 50 records and is down. Broker 4 stays incomplete for as long as it is a temporary
@@ -335,10 +334,9 @@ class TailJoinTest {
         cluster.waitUntil(() -> cluster.proposals.getLast().action() == Action.COMPLETE_REASSIGNMENT);
     }
 
-    /** The reassignment planner learns of a lack of space only from the directory's health. */
+    /** The planner cancels or redirects such a copy; see {@code RequestedMovesTest}. */
     @Test
-    @ExpectedToFail(value = "drain-fills-its-destination", withExceptions = AssertionError.class)
-    void backfillCompletesUnlessItsDirectoryIsReportedAsFull() {
+    void pausedBackfillIsInTheLoadReport() {
         admitSubstitute();
         fourth.setFreeSpace(190);
         cluster.waitUntil(() -> !fourth.directory.hasSpareSpace());
@@ -346,9 +344,10 @@ class TailJoinTest {
         assignSubstitute(Role.PERMANENT);
         cluster.scheduler.runForMs(60_000);
 
-        if (!listAbsentRanges(fourth).isEmpty()) {
-            assertThat(fourth.directory.getHealth()).isEqualTo(DirectoryHealth.FULL);
-        }
+        assertThat(listAbsentRanges(fourth)).isNotEmpty();
+        LoadReport report = fourth.takeLoadReport();
+        assertThat(report.directories().getFirst().spareBytes()).isNegative();
+        assertThat(report.copies()).map(LoadReport.Copy::directoryId).containsExactly(fourth.directory.getId());
     }
 
     private void assignSubstitute(Role role) {

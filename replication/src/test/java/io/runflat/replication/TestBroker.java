@@ -7,16 +7,21 @@ import io.netty.buffer.Unpooled;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.Endpoint;
+import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.ForwardingFileSystem;
+import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.ReportLoadRequest;
 import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.Impairment;
+import io.runflat.metadata.LoadReport;
 import io.runflat.replication.compaction.CompactionWorker;
+import io.runflat.replication.load.LoadReporter;
 import io.runflat.replication.shard.ReplicaManager;
 import io.runflat.replication.transaction.TransactionRouter;
 import io.runflat.storage.DataDirectory;
@@ -45,9 +50,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** A broker's storage and replication on a simulated disk and network. */
@@ -270,6 +277,20 @@ final class TestBroker {
 
     void applyImage(ClusterImage image) {
         manager.applyImage(image, () -> {});
+    }
+
+    /** Returns what a {@link LoadReporter} sends now. */
+    LoadReport takeLoadReport() {
+        CompletableFuture<LoadReport> report = new CompletableFuture<>();
+        ControllerChannel channel = new ControllerChannel() {
+            @Override
+            public <R> void send(ControllerRequest<R> request, long timeoutMs, EventLoop loop, Consumer<R> callback) {
+                report.complete(((ReportLoadRequest) request).report());
+            }
+        };
+        var reporter = new LoadReporter(id, shardLoop, manager.getLoadSources(), List.of(directory), channel);
+        execute(() -> reporter.applyImage(manager.getImage(), () -> {}));
+        return scheduler.runUntilComplete(report);
     }
 
     void setIsolated(boolean isolated) {

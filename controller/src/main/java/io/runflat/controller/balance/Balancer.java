@@ -125,7 +125,7 @@ public final class Balancer {
         this.startMs = getTimeMs();
         this.requests = new MoveRequests(writer);
         this.directoryMoves = new DirectoryMoves(writer, reassignments, environment.appliedVersions());
-        this.queue = new MoveQueue(state, this::startMove, startMs);
+        this.queue = new MoveQueue(state, this::startMove, STEP_MS);
         this.conditions = new BrokerConditions(startMs);
         this.load = new LoadTracker(config.intervalMs());
         this.lastStepMs = startMs;
@@ -354,7 +354,10 @@ public final class Balancer {
             unfinishedReasons = Set.of();
         }
         if (!newPlan.moves().isEmpty()) {
-            LOG.info("Planned moves by reason: {}", getStatus().pendingMoveCounts());
+            LOG.info(
+                    "Planned moves by reason: {}. {}",
+                    getStatus().pendingMoveCounts(),
+                    Objects.toString(plan.imbalance(), "The brokers are nearly idle"));
         } else if (input.rebalancing() && !wasMoving) {
             requests.completeRebalance();
         }

@@ -12,33 +12,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Starts the moves of one plan a few at a time. Only the metadata decides whether a move is running. */
 final class MoveQueue {
     private static final int MAX_STARTS_PER_STEP = 500;
-    /**
-     * A handover delays its partition for tens of milliseconds. At this pace, less than 1% of a broker's records are
-     * delayed. journal/decisions/balancing.md has the measurements.
-     */
-    private static final long HANDOVER_INTERVAL_MS = 250;
-    /** A broker takes part in one handover per interval and this many replicas. */
-    private static final int REPLICAS_PER_HANDOVER = 1_000;
 
     private final MetadataState state;
     /** Returns false if the move is refused. */
     private final Predicate<Move> startMove;
 
     private List<Move> moves = List.of();
-    private final Map<Integer, Integer> handoverCounts = new HashMap<>();
-    private long handoverIntervalStartMs;
+    private final StartPacer pacer;
 
-    MoveQueue(MetadataState state, Predicate<Move> startMove, long nowMs) {
+    MoveQueue(MetadataState state, Predicate<Move> startMove, long stepMs) {
         this.state = state;
         this.startMove = startMove;
-        this.handoverIntervalStartMs = nowMs;
+        this.pacer = new StartPacer(stepMs);
     }
 
     void setMoves(List<Move> newMoves) {
@@ -53,10 +44,7 @@ final class MoveQueue {
         if (moves.isEmpty()) {
             return;
         }
-        if (nowMs - handoverIntervalStartMs >= HANDOVER_INTERVAL_MS) {
-            handoverIntervalStartMs = nowMs;
-            handoverCounts.clear();
-        }
+        pacer.startStep(nowMs, state);
         Map<Integer, Integer> copyCounts = countRunningCopies();
         int maxCopyCount = state.getBrokerOverrides().getMaxMovesPerBroker();
         List<Move> remaining = new ArrayList<>(moves.size());
@@ -88,29 +76,39 @@ final class MoveQueue {
             }
         }
         if (receiverIds.isEmpty()) {
-            return tryReserve(
-                    List.of(move.replicas().getFirst(), move.targetReplicas().getFirst()),
-                    handoverCounts,
-                    id -> Math.max(1, state.getPartitionIndex().getReplicaCount(id) / REPLICAS_PER_HANDOVER));
+            return tryPaceStart(
+                    List.of(move.replicas().getFirst(), move.targetReplicas().getFirst()));
         }
-        if (!receiverIds.stream()
-                .allMatch(id -> evaluateReplica(partition, id) == ReplicaCondition.HEALTHY
-                        || move.replicas().contains(id))) {
-            return false;
-        }
-        receiverIds.add(partition.leader());
-        // A move that replaces a reassignment must not wait for it: its destination may be the drained broker.
-        int limit = partition.targetReplicas().isEmpty() ? maxCopyCount : Integer.MAX_VALUE;
-        return tryReserve(receiverIds, copyCounts, _ -> limit);
-    }
-
-    private static boolean tryReserve(List<Integer> brokerIds, Map<Integer, Integer> counts, IntUnaryOperator limits) {
-        for (int brokerId : brokerIds) {
-            if (counts.getOrDefault(brokerId, 0) >= limits.applyAsInt(brokerId)) {
+        for (int brokerId : receiverIds) {
+            if (!move.replicas().contains(brokerId)
+                    && evaluateReplica(partition, brokerId) != ReplicaCondition.HEALTHY) {
                 return false;
             }
         }
-        brokerIds.stream().distinct().forEach(brokerId -> counts.merge(brokerId, 1, Integer::sum));
+        if (!receiverIds.contains(partition.leader())) {
+            receiverIds.add(partition.leader());
+        }
+        for (int brokerId : receiverIds) {
+            // A move that replaces a reassignment must not wait for it: its destination may be the drained broker.
+            if (copyCounts.getOrDefault(brokerId, 0) >= maxCopyCount
+                    && partition.targetReplicas().isEmpty()) {
+                return false;
+            }
+        }
+        if (!tryPaceStart(receiverIds)) {
+            return false;
+        }
+        receiverIds.forEach(brokerId -> copyCounts.merge(brokerId, 1, Integer::sum));
+        return true;
+    }
+
+    private boolean tryPaceStart(List<Integer> brokerIds) {
+        for (int brokerId : brokerIds) {
+            if (!pacer.canStart(brokerId)) {
+                return false;
+            }
+        }
+        brokerIds.stream().distinct().forEach(pacer::recordStart);
         return true;
     }
 
