@@ -347,9 +347,16 @@ class TieringTest {
         assertThat(first.directory.getHealth()).isEqualTo(DirectoryHealth.HEALTHY);
         assertThat(cluster.waitForResult(first.append(100)).error).isEqualTo(PartitionError.STORAGE_ERROR);
         assertThat(first.readCommitted()).isEqualTo(listRange(0, 100));
+        TestBroker.AppendResult[] result = {first.append(100)};
         store.setCondition(Condition.HEALTHY);
-        waitForEviction(first);
-        commitRange(100, 101);
+        cluster.waitUntil(() -> {
+            if (result[0].error == PartitionError.STORAGE_ERROR) {
+                result[0] = first.append(100);
+            }
+            return result[0].isDone();
+        });
+        assertThat(result[0].error).isEqualTo(PartitionError.NONE);
+        assertThat(first.getLog().getRanges().findRemoteRange(0)).isNotNull();
     }
 
     /** The third replica misses the writes of {@code action}, and then skips them. */

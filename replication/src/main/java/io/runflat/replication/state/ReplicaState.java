@@ -9,6 +9,7 @@ import io.runflat.metadata.ReplicaCondition;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.storage.AbsentRange;
 import io.runflat.storage.DataDirectory;
+import io.runflat.storage.HeldRange;
 import io.runflat.storage.LogStore;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RemoteHead;
@@ -48,6 +49,8 @@ public final class ReplicaState {
     private boolean notificationScheduled;
     private @Nullable ReadBarrier barrier;
     private @Nullable RemoteLog remoteLog;
+    /** The stable offset when an outage of the store last refused a write. */
+    private long outageEndOffset;
 
     public ReplicaState(
             ShardContext shard, DataDirectory directory, LogStore store, PartitionLog log, TopicInfo topic) {
@@ -128,10 +131,22 @@ public final class ReplicaState {
         return shard.findRemoteStore() != null && log.getRanges().getRemote().adoptHead(head);
     }
 
-    /** While nothing can be evicted, tiered topics leave the last free space to the offsets topic. */
+    /**
+     * In an outage of the store, tiered topics leave the last free space to the offsets topic. After it, the waiting
+     * producers would fill that space before the first eviction, so a log first evicts what it could not upload.
+     */
     public boolean isOutOfTieredSpace() {
         RemoteLogStore remoteStore = findRemoteStore();
-        return remoteStore != null && !directory.hasSpareSpace() && !remoteStore.isAvailable();
+        if (remoteStore == null || directory.hasSpareSpace()) {
+            return false;
+        }
+        if (!remoteStore.isAvailable()) {
+            outageEndOffset = log.getTransactionHistory().getLastStableOffset(log.getCommittedOffset());
+            return true;
+        }
+        List<HeldRange> held =
+                outageEndOffset > log.getStartOffset() ? log.getRanges().listHeldRanges() : List.of();
+        return !held.isEmpty() && held.getFirst().range().endOffset() <= outageEndOffset;
     }
 
     public UnsequencedProducers getUnsequencedProducers() {
