@@ -50,6 +50,12 @@ public final class TokenBucket {
         return true;
     }
 
+    /** Adds {@code tokenCount} besides the rate, up to the capacity. */
+    public synchronized void addTokens(double tokenCount, long nowNanos) {
+        refillTokens(nowNanos);
+        balance = Math.min(capacity, balance + tokenCount);
+    }
+
     public synchronized double getBalance(long nowNanos) {
         refillTokens(nowNanos);
         return balance;

@@ -4,29 +4,42 @@ import io.runflat.common.EventLoop;
 import io.runflat.common.TokenBucket;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Starts at most 1,000 new client connections of one shard per second, in arrival order. Thousands in one turn of the
- * loop would delay every step of the established connections by the first requests of all the new ones. Pacing here
+ * Starts the new client connections of one shard in arrival order, with the time that its loop has to spare. Their first
+ * requests would otherwise delay every step of the established connections. A late timer shows that the loop has a queue,
+ * waits for a core or was paused, and reduces the rate to a minimum until the timer is punctual again. Pacing here
  * instead of at the listening socket lets replication connections on the same listener pass. Owned by the shard's loop.
  */
 public final class ConnectionPacer {
-    private static final double STARTS_PER_SECOND = 1_000;
+    private static final double MAX_STARTS_PER_SECOND = 1_000;
 
-    /** Keeps the rate while a turn of the loop takes up to this many milliseconds. */
+    /** Of all shards together, since they may share a thread. Keeps saturated loops from starving new clients. */
+    private static final double MIN_BROKER_STARTS_PER_SECOND = 200;
+
+    /** Keeps the minimum rate while a cycle of the loop takes up to 80 ms per shard. */
     private static final double MAX_BURST_COUNT = 16;
 
     private static final long TIMER_DELAY_MS = 4;
+    private static final long MAX_LATENESS_NANOS = 2 * EventLoop.TASK_QUANTUM_NANOS;
+
+    /** A start causes several requests, so the loop must have been punctual for some timers in a row. */
+    private static final int MIN_PUNCTUAL_COUNT = 3;
 
     private final EventLoop loop;
     private final SequencedSet<Runnable> startTasks = new LinkedHashSet<>();
     private final TokenBucket starts;
+    private final double startsPerPunctualTimer;
+    private int punctualCount;
     private boolean timerScheduled;
 
-    public ConnectionPacer(EventLoop loop) {
+    public ConnectionPacer(EventLoop loop, int shardCount) {
         this.loop = loop;
+        double minStartsPerSecond = MIN_BROKER_STARTS_PER_SECOND / shardCount;
+        this.startsPerPunctualTimer = (MAX_STARTS_PER_SECOND - minStartsPerSecond) * TIMER_DELAY_MS / 1_000;
         this.starts = new TokenBucket(
-                STARTS_PER_SECOND, MAX_BURST_COUNT, loop.getClock().getMonotonicNanos());
+                minStartsPerSecond, MAX_BURST_COUNT, loop.getClock().getMonotonicNanos());
     }
 
     void scheduleStart(Runnable startTask) {
@@ -45,10 +58,18 @@ public final class ConnectionPacer {
         }
         if (!startTasks.isEmpty() && !timerScheduled) {
             timerScheduled = true;
-            loop.scheduleMs(TIMER_DELAY_MS, () -> {
-                timerScheduled = false;
-                startDueConnections();
-            });
+            long dueNanos = loop.getClock().getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(TIMER_DELAY_MS);
+            loop.scheduleMs(TIMER_DELAY_MS, () -> handleTimer(dueNanos));
         }
+    }
+
+    private void handleTimer(long dueNanos) {
+        timerScheduled = false;
+        long nowNanos = loop.getClock().getMonotonicNanos();
+        punctualCount = nowNanos - dueNanos > MAX_LATENESS_NANOS ? 0 : Math.min(punctualCount + 1, MIN_PUNCTUAL_COUNT);
+        if (punctualCount == MIN_PUNCTUAL_COUNT) {
+            starts.addTokens(startsPerPunctualTimer, nowNanos);
+        }
+        startDueConnections();
     }
 }

@@ -1,5 +1,7 @@
 package io.runflat.kafka.metadata;
 
+import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersionCollection;
+import org.jspecify.annotations.Nullable;
 import io.runflat.common.CodeProbes;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
@@ -32,6 +34,9 @@ public final class ApiVersionsApi implements ApiFamily {
 
     private final KafkaServerConfig config;
     private final Shards shards;
+
+    /** Shared by all responses, which only read it. The registry is complete before the first request. */
+    private volatile @Nullable ApiVersionCollection apiVersions;
 
     public ApiVersionsApi(KafkaServerConfig config, Shards shards) {
         this.shards = shards;
@@ -76,17 +81,26 @@ public final class ApiVersionsApi implements ApiFamily {
             // The client expected another broker at this address.
             return response.setErrorCode(Errors.REBOOTSTRAP_REQUIRED.code());
         }
+        ApiVersionCollection versions = apiVersions;
+        if (versions == null) {
+            versions = listApiVersions(registry);
+            apiVersions = versions;
+        }
+        addFeatures(response);
+        return response.setApiKeys(versions);
+    }
+
+    private static ApiVersionCollection listApiVersions(ApiRegistry registry) {
+        ApiVersionCollection versions = new ApiVersionCollection();
         for (ApiRegistry.Api api : registry.getApis()) {
             // librdkafka before 2.11.1 disables gzip, Snappy and LZ4 unless the range of Produce includes version 0.
             short minVersion = api.key() == ApiKeys.PRODUCE ? 0 : api.minVersion();
-            response.apiKeys()
-                    .add(new ApiVersionsResponseData.ApiVersion()
+            versions.add(new ApiVersionsResponseData.ApiVersion()
                             .setApiKey(api.key().id)
                             .setMinVersion(minVersion)
                             .setMaxVersion(api.maxVersion()));
         }
-        addFeatures(response);
-        return response;
+        return versions;
     }
 
     private void addFeatures(ApiVersionsResponseData response) {

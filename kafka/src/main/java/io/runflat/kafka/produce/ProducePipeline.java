@@ -12,7 +12,6 @@ import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.BatchIdentity;
 import io.runflat.replication.Shards;
-import java.util.List;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -24,7 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class ProducePipeline {
     private final ClientConnection connection;
     private final Shards shards;
-    private final List<ValidationQueue> queues;
+    private final RejectionMemory rejectionMemory;
+
+    /** By shard index, created on first use: a device often writes to one partition. */
+    private final @Nullable ValidationQueue[] queues;
+
     private final ProducerConnection producer;
     private final UnresolvedRejections unknownPartitions;
 
@@ -32,18 +35,16 @@ final class ProducePipeline {
         this.producer = ProducerConnection.resolveProducer(connection, clientId);
         this.connection = connection;
         this.shards = shards;
-        RejectionMemory rejectionMemory = new RejectionMemory(connection);
+        this.rejectionMemory = new RejectionMemory(connection);
         this.unknownPartitions = new UnresolvedRejections(rejectionMemory);
-        this.queues = shards.getShards().stream()
-                .map(shard -> new ValidationQueue(shard, connection.getWorkers(), rejectionMemory))
-                .toList();
+        this.queues = new ValidationQueue[shards.getShards().size()];
     }
 
     void submitRequest(ProduceRequestData data, InFlightRequest request) {
         ProduceResponse response =
                 new ProduceResponse(request.getVersion(), data.topicData().size(), request.getRecordsCount());
         ProduceOperation operation = new ProduceOperation(data, request, response, shards, producer);
-        @Nullable ShardAppend[] appends = new ShardAppend[queues.size()];
+        @Nullable ShardAppend[] appends = new ShardAppend[queues.length];
         unknownPartitions.removeExpired(operation);
         Permissions permissions = request.getPermissions();
         ByteBuf frame = request.getFrame();
@@ -94,10 +95,19 @@ final class ProducePipeline {
         int shardIndex = partitionId.getShardIndex(appends.length);
         ShardAppend append = appends[shardIndex];
         if (append == null) {
-            append = new ShardAppend(operation, queues.get(shardIndex));
+            append = new ShardAppend(operation, getQueue(shardIndex));
             appends[shardIndex] = append;
         }
         return append;
+    }
+
+    private ValidationQueue getQueue(int shardIndex) {
+        ValidationQueue queue = queues[shardIndex];
+        if (queue == null) {
+            queue = new ValidationQueue(shards.getShards().get(shardIndex), connection.getWorkers(), rejectionMemory);
+            queues[shardIndex] = queue;
+        }
+        return queue;
     }
 
     /** The connection's own shard comes last, so that the other shards work in parallel with it. */
@@ -108,7 +118,7 @@ final class ProducePipeline {
             ShardAppend append = appends[shardIndex];
             if (append != null) {
                 operation.addPart();
-                ValidationQueue queue = queues.get(shardIndex);
+                ValidationQueue queue = getQueue(shardIndex);
                 if (shardIndex == ownIndex) {
                     connection.runOnShard(queue.getShard(), append);
                 } else {

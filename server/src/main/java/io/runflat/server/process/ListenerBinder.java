@@ -40,6 +40,7 @@ final class ListenerBinder {
     }
 
     /**
+     * @param acceptorLoop unused with TLS
      * @param admission wraps all work for a new channel, including its TLS handshake
      * @param initializer runs on one of {@code connectionLoops}, after the handshake
      */
@@ -57,9 +58,10 @@ final class ListenerBinder {
             return;
         }
         TlsAcceptor acceptor = new TlsAcceptor(context, security.getHandshakeTimeoutMs(), connectionLoops, initializer);
+        // Accepting on the handshake loop keeps the queue in each listener's backlog, however slow a handshake is.
         SocketListener.bind(
                 endpoint,
-                acceptorLoop,
+                handshakeLoops.getFirst(),
                 handshakeLoops,
                 TLS_ACCEPTS_PER_MS,
                 allocator,

@@ -24,6 +24,9 @@ final class LoopBalancer {
     /** Of both threads together. One thread needs about a quarter less, since it has fewer wake-ups and sends. */
     private static final double MERGE_UTILIZATION = 0.75;
 
+    /** A move stops the loops while it registers each socket again. With more, it would cause the next split. */
+    static final int MAX_MERGED_SOCKET_COUNT = 1_000;
+
     /** The reporting thread must move the loops from {@code startIndex} up to {@code endIndex} to another thread. */
     record Move(int startIndex, int endIndex, int threadIndex) {}
 
@@ -76,15 +79,15 @@ final class LoopBalancer {
         return nowNanos - thread.splitWindow.startNanos >= SPLIT_WINDOW_NANOS;
     }
 
-    /** Calls must not overlap. */
+    /** {@code socketCount} is that of the thread's loops. Calls must not overlap. */
     @Nullable
-    Move findMove(int threadIndex, long nowNanos) {
+    Move findMove(int threadIndex, int socketCount, long nowNanos) {
         ThreadState thread = threads[threadIndex];
         Move split = thread.splitWindow.takeUtilization(nowNanos) >= SPLIT_UTILIZATION
                 ? splitRange(threadIndex, nowNanos)
                 : null;
         return split == null && nowNanos - thread.mergeWindow.startNanos >= MERGE_WINDOW_NANOS
-                ? mergeRange(threadIndex, nowNanos)
+                ? mergeRange(threadIndex, socketCount, nowNanos)
                 : split;
     }
 
@@ -100,13 +103,13 @@ final class LoopBalancer {
         return new Move(middleIndex, endIndex, middleIndex);
     }
 
-    private @Nullable Move mergeRange(int threadIndex, long nowNanos) {
+    private @Nullable Move mergeRange(int threadIndex, int socketCount, long nowNanos) {
         ThreadState thread = threads[threadIndex];
         boolean isUnchanged = thread.changeNanos <= thread.mergeWindow.startNanos;
         double utilization = thread.mergeWindow.takeUtilization(nowNanos);
         thread.utilization = isUnchanged ? utilization : 1;
         int endIndex = thread.endIndex;
-        if (threadIndex == 0 || endIndex == threadIndex) {
+        if (threadIndex == 0 || endIndex == threadIndex || socketCount > MAX_MERGED_SOCKET_COUNT) {
             return null;
         }
         int previousIndex = threadIndex - 1;

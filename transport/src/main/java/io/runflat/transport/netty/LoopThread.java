@@ -141,7 +141,7 @@ final class LoopThread implements ThreadAwareExecutor, IoHandlerContext {
         }
     }
 
-    private int countSockets() {
+    int countSockets() {
         return executors.stream()
                 .mapToInt(MovableExecutor::getRegistrationCount)
                 .sum();

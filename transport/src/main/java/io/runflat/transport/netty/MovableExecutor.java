@@ -18,7 +18,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,7 @@ final class MovableExecutor extends AbstractScheduledEventExecutor implements Io
     private final LoopGroup group;
     private final Queue<Runnable> tasks = PlatformDependent.newMpscQueue();
     private final Queue<Runnable> cycleEndTasks = new ArrayDeque<>();
-    private final Set<Registration> registrations = new LinkedHashSet<>();
+    private final SequencedSet<Registration> registrations = new LinkedHashSet<>();
 
     /** The thread to wake for a new task. It may not have attached this executor yet. */
     private volatile LoopThread host;
@@ -48,7 +48,8 @@ final class MovableExecutor extends AbstractScheduledEventExecutor implements Io
 
     /** Removes the channels from the current thread's poller. {@code nextHost} must then call {@link #attach}. */
     void detach(LoopThread nextHost) {
-        registrations.removeIf(registration -> !registration.current.cancel());
+        // Netty's removal scans all following consecutive descriptors, so ascending order takes quadratic time.
+        registrations.reversed().removeIf(registration -> !registration.current.cancel());
         owner = null;
         host = nextHost;
     }

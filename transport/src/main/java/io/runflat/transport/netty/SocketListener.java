@@ -21,12 +21,15 @@ import org.slf4j.LoggerFactory;
 /**
  * A listening socket that spreads its connections over event loops, round robin.
  *
- * <p>Each loop gets new connections at a limited rate, so that setting them up does not fill its turns. The rest wait
+ * <p>It accepts at a limited rate, so that setting up connections does not fill the loops' turns. The rest wait
  * in the kernel's backlog.
  */
 public final class SocketListener implements AutoCloseable {
-    /** A higher rate lengthens the collector's pauses in a mass reconnect; see journal/scale-limits.md. */
-    private static final int DEFAULT_ACCEPTS_PER_LOOP_AND_MS = 2;
+    /**
+     * A higher rate lengthens the collector's pauses in a mass reconnect; see journal/scale-limits.md. It does not grow
+     * with the loops, which share the heap and may share one thread.
+     */
+    private static final int DEFAULT_ACCEPTS_PER_MS = 4;
 
     private static final Logger LOG = LoggerFactory.getLogger(SocketListener.class);
     private static final long ACCEPT_BACKOFF_MS = 1_000;
@@ -50,7 +53,7 @@ public final class SocketListener implements AutoCloseable {
             ByteBufAllocator allocator,
             Consumer<Channel> initializer)
             throws IOException {
-        return bind(endpoint, acceptorLoop, connectionLoops, DEFAULT_ACCEPTS_PER_LOOP_AND_MS, allocator, initializer);
+        return bind(endpoint, acceptorLoop, connectionLoops, DEFAULT_ACCEPTS_PER_MS, allocator, initializer);
     }
 
     /** For an {@code initializer} that starts expensive work, such as a TLS handshake. */
@@ -58,7 +61,7 @@ public final class SocketListener implements AutoCloseable {
             Endpoint endpoint,
             NettyEventLoop acceptorLoop,
             List<NettyEventLoop> connectionLoops,
-            int acceptsPerLoopAndMs,
+            int acceptsPerMs,
             ByteBufAllocator allocator,
             Consumer<Channel> initializer)
             throws IOException {
@@ -72,7 +75,7 @@ public final class SocketListener implements AutoCloseable {
         Channel channel = socketFamily.createServerChannel();
         channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
         channel.pipeline()
-                .addLast(new Acceptor(acceptorLoop, connectionLoops, acceptsPerLoopAndMs, allocator, initializer));
+                .addLast(new Acceptor(acceptorLoop, connectionLoops, acceptsPerMs, allocator, initializer));
         acceptorLoop.getNettyLoop().register(channel).syncUninterruptibly();
         ChannelFuture result = channel.bind(socketFamily.mapAddress(address)).awaitUninterruptibly();
         if (!result.isSuccess()) {
@@ -109,15 +112,14 @@ public final class SocketListener implements AutoCloseable {
         Acceptor(
                 NettyEventLoop acceptorLoop,
                 List<NettyEventLoop> connectionLoops,
-                int acceptsPerLoopAndMs,
+                int acceptsPerMs,
                 ByteBufAllocator allocator,
                 Consumer<Channel> initializer) {
             this.acceptorLoop = acceptorLoop;
             this.connectionLoops = List.copyOf(connectionLoops);
-            double acceptsPerMs = (double) acceptsPerLoopAndMs * connectionLoops.size();
             this.accepts = new TokenBucket(
-                    1_000 * acceptsPerMs,
-                    ACCEPT_BURST_MS * acceptsPerMs,
+                    1_000.0 * acceptsPerMs,
+                    (double) ACCEPT_BURST_MS * acceptsPerMs,
                     acceptorLoop.getClock().getMonotonicNanos());
             this.channelInitializer = new ChannelInitializer<>() {
                 @Override

@@ -49,6 +49,11 @@ public final class TlsAcceptor {
 
     /** The initializer for a {@link SocketListener}. */
     public void acceptChannel(Channel channel) {
+        if (!SocketStatistics.isOutputAcknowledged(channel)) {
+            // The client timed out in the backlog. Signing for such clients would make the following ones time out too.
+            channel.close();
+            return;
+        }
         ReplaceableReceiveAllocator.installOn(channel.config());
         SslHandler handler = tlsContext.createServerHandler(channel.alloc());
         handler.setHandshakeTimeoutMillis(handshakeTimeoutMs);

@@ -16,6 +16,7 @@ class LoopBalancerTest {
     private LoopBalancer balancer = new LoopBalancer(LOOP_COUNT, LOOP_COUNT, 0);
     private long nowNanos;
     private int moveCount;
+    private int socketCount;
 
     @Test
     void keepsALightLoadOnOneThread() {
@@ -31,6 +32,20 @@ class LoopBalancerTest {
         assertThat(threadIndexes).containsExactly(0, 1, 2, 3, 4, 5, 6, 7);
 
         Arrays.fill(loads, 0.01);
+        runForMs(10_000);
+        assertThat(threadIndexes).containsOnly(0);
+    }
+
+    @Test
+    void doesNotMergeAThreadWithManySockets() {
+        socketCount = LoopBalancer.MAX_MERGED_SOCKET_COUNT + 1;
+        Arrays.fill(loads, 0.7);
+        runForMs(100);
+        Arrays.fill(loads, 0.01);
+        runForMs(10_000);
+        assertThat(threadIndexes).containsExactly(0, 1, 2, 3, 4, 5, 6, 7);
+
+        socketCount--;
         runForMs(10_000);
         assertThat(threadIndexes).containsOnly(0);
     }
@@ -52,7 +67,7 @@ class LoopBalancerTest {
         long cycleNanos = 200_000;
         for (nowNanos = cycleNanos; nowNanos < 1_000_000_000; nowNanos += cycleNanos) {
             if (balancer.recordCycle(0, cycleNanos, nowNanos)) {
-                assertThat(balancer.findMove(0, nowNanos)).isNull();
+                assertThat(balancer.findMove(0, 0, nowNanos)).isNull();
             }
         }
     }
@@ -90,7 +105,7 @@ class LoopBalancerTest {
                 .mapToDouble(index -> loads[index])
                 .sum();
         LoopBalancer.Move move = balancer.recordCycle(threadIndex, (long) (Math.min(1, load) * STEP_NANOS), nowNanos)
-                ? balancer.findMove(threadIndex, nowNanos)
+                ? balancer.findMove(threadIndex, socketCount, nowNanos)
                 : null;
         if (move != null) {
             moveCount++;

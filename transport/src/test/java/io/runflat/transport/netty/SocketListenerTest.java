@@ -32,7 +32,7 @@ class SocketListenerTest {
                 new Endpoint("127.0.0.1", 0),
                 acceptorLoop,
                 List.of(connectionLoop),
-                /* acceptsPerLoopAndMs= */ 1,
+                /* acceptsPerMs= */ 1,
                 ByteBufAllocator.DEFAULT,
                 _ -> remainingConnections.countDown())) {
             long startNanos = System.nanoTime();
