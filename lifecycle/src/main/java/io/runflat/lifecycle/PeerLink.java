@@ -37,9 +37,11 @@ final class PeerLink implements ControllerLink.Listener {
     private final EventLoop loop;
     private final WallClocks wallClocks;
     private final ControllerLink link;
+    private final ProbeRate rate;
     private final LongSupplier lateThresholdMs;
     private final LateProbeWindow lateProbes;
     private boolean probeInFlight;
+    private long sendTimeMs;
     private boolean awaitingResponse = true;
     private long remainingIdleTimeMs = FIRST_RESPONSE_TIMEOUT_MS;
     private long fencedVersion = -1;
@@ -57,7 +59,9 @@ final class PeerLink implements ControllerLink.Listener {
             EventLoop loop,
             Transport transport,
             WallClocks wallClocks,
+            ProbeRate rate,
             LongSupplier lateThresholdMs) {
+        this.rate = rate;
         this.localBrokerId = localBrokerId;
         this.formationId = formationId;
         this.peer = peer;
@@ -95,11 +99,12 @@ final class PeerLink implements ControllerLink.Listener {
         awaitingResponse = true;
         if (!probeInFlight && link.isWritable()) {
             probeInFlight = true;
+            sendTimeMs = loop.getClock().getMonotonicMs();
             lastProbePadded = remainingUnpaddedMs <= 0;
             link.sendMessage(
                     PeerProbe.CODEC,
                     new PeerProbe(
-                            localBrokerId, loop.getClock().getMonotonicNanos(), lastProbePadded ? PADDING : null));
+                            localBrokerId, loop.getClock().getMonotonicNanos(), lastProbePadded ? PADDING : null, rate.hasSeenDelay()));
         }
     }
 
@@ -109,6 +114,9 @@ final class PeerLink implements ControllerLink.Listener {
         remainingUnpaddedMs -= ControllerLink.TICK_MS;
         if (awaitingResponse) {
             remainingIdleTimeMs -= ControllerLink.TICK_MS;
+            if (!isUnreachable() && loop.getClock().getMonotonicMs() - sendTimeMs > lateThresholdMs.getAsLong()) {
+                rate.recordDelay();
+            }
         }
     }
 
@@ -145,9 +153,11 @@ final class PeerLink implements ControllerLink.Listener {
         remainingIdleTimeMs = UNREACHABLE_IDLE_TIME_MS;
         fencedVersion = response.senderFenced() ? response.metadataVersion() : -1;
         long roundTripNanos = loop.getClock().getMonotonicNanos() - response.requestTimeNanos();
-        lateProbes.addResponse(
-                loop.getClock().getMonotonicMs(),
-                roundTripNanos > TimeUnit.MILLISECONDS.toNanos(lateThresholdMs.getAsLong()));
+        boolean isLate = roundTripNanos > TimeUnit.MILLISECONDS.toNanos(lateThresholdMs.getAsLong());
+        lateProbes.addResponse(loop.getClock().getMonotonicMs(), isLate);
+        if (isLate) {
+            rate.recordDelay();
+        }
         wallClocks.addReading(clockName, response.wallClockMs(), response.requestTimeNanos());
     }
 

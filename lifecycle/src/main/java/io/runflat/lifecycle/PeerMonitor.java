@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
-import io.runflat.common.ScheduledTask;
 import io.runflat.control.protocol.ControllerServices;
 import io.runflat.control.protocol.HealthReport;
 import io.runflat.control.protocol.PeerProbe;
@@ -33,11 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class PeerMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
-    /** At this rate, a packet loss of 3% hits a link three times well within 5 s. */
-    private static final long PROBE_INTERVAL_MS = 15;
-
     private static final long PEER_UPDATE_INTERVAL_MS = 500;
-    private static final int MAX_PROBES_PER_INTERVAL = 5;
 
     /** A broker that resumes after a pause gets this long to renew its lease. */
     private static final long ISOLATION_DELAY_MS = 600;
@@ -52,6 +47,7 @@ public final class PeerMonitor {
     private final ImagePublisher publisher;
     private final Map<Integer, PeerLink> links = new ConcurrentSkipListMap<>();
     private final Queue<PeerLink> probeOrder = new ArrayDeque<>();
+    private final ProbeRate rate;
     private final LoadMeter load;
     private final PeerCounts peerCounts;
     private volatile Consumer<Boolean> isolationListener = _ -> {};
@@ -59,7 +55,6 @@ public final class PeerMonitor {
     private volatile Supplier<List<PartitionId>> stalledPartitionSupplier = List::of;
     private volatile LongSupplier clientBytesSupplier = () -> 0;
     private volatile LongSupplier shardCpuSupplier = () -> 0;
-    private @Nullable ScheduledTask probeTask;
     private ClusterImage peersImage = ClusterImage.EMPTY;
     private Peers peers = Peers.NONE;
     private long elapsedMs;
@@ -73,6 +68,7 @@ public final class PeerMonitor {
         this.wallClocks = wallClocks;
         this.publisher = publisher;
         this.peerCounts = new PeerCounts(brokerId);
+        this.rate = new ProbeRate(loop, this::sendProbes);
         this.load = new LoadMeter(loop.getClock());
     }
 
@@ -140,13 +136,12 @@ public final class PeerMonitor {
     /** Thread-safe. */
     void start() {
         transport.registerService(ControllerServices.PEER_PROBES, loop, ProbeResponder::new);
-
-        loop.execute(() -> probeTask = loop.schedulePeriodic(PROBE_INTERVAL_MS, this::sendProbes));
     }
 
     /** Called every {@link ControllerLink#TICK_MS}. */
     void handleTick() {
         elapsedMs += ControllerLink.TICK_MS;
+        rate.handleTick(links.size(), getLateThresholdMs(brokerId));
         links.values().forEach(PeerLink::handleTick);
         if (elapsedMs % PEER_UPDATE_INTERVAL_MS == 0) {
             updatePeers();
@@ -183,6 +178,7 @@ public final class PeerMonitor {
                         loop,
                         transport,
                         wallClocks,
+                        rate,
                         () -> getLateThresholdMs(peerId));
                 links.put(peerId, link);
                 probeOrder.add(link);
@@ -191,10 +187,7 @@ public final class PeerMonitor {
     }
 
     void close() {
-        if (probeTask != null) {
-            probeTask.cancel();
-        }
-
+        rate.close();
         peers = Peers.NONE;
         updateLinks();
     }
@@ -228,8 +221,8 @@ public final class PeerMonitor {
         }
     }
 
-    private void sendProbes() {
-        for (int count = Math.min(probeOrder.size(), MAX_PROBES_PER_INTERVAL); count > 0; count--) {
+    private void sendProbes(int maxCount) {
+        for (int count = Math.min(probeOrder.size(), maxCount); count > 0; count--) {
             PeerLink link = probeOrder.remove();
             probeOrder.add(link);
             link.sendProbe();
@@ -275,6 +268,9 @@ public final class PeerMonitor {
         @Override
         public void onMessage(ByteBuf message) {
             PeerProbe probe = PeerProbe.CODEC.decode(message);
+            if (!Boolean.FALSE.equals(probe.hasSeenDelay())) {
+                rate.recordPeerDelay();
+            }
             ClusterImage image = publisher.getAppliedImage();
             BrokerInfo sender = image.brokers().get(probe.brokerId());
             if (connection.isWritable()) {

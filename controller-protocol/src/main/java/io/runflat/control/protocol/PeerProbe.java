@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sendTimeNanos on the sender's monotonic clock
  * @param padding ignored by the peer. It tests whether the link carries packets of the size that replication sends.
+ * @param hasSeenDelay whether the sender has recently measured a delay, which makes the peer probe at its full rate;
+ *     null from release 0.3.0
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-public record PeerProbe(int brokerId, long sendTimeNanos, byte @Nullable [] padding) {
+public record PeerProbe(int brokerId, long sendTimeNanos, byte @Nullable [] padding, @Nullable Boolean hasSeenDelay) {
     public static final MessageCodec<PeerProbe> CODEC = MessageCodec.create(PeerProbe.class);
 
     /**
