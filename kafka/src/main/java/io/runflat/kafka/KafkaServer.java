@@ -109,7 +109,8 @@ public final class KafkaServer implements AutoCloseable {
         this.shards = shards;
         this.registry = new ApiRegistry(new MetadataBarrier(shards));
         this.pacers = shards.getShards().stream()
-                .map(shard -> new ConnectionPacer(shard.getLoop(), shards.getShards().size()))
+                .map(shard ->
+                        new ConnectionPacer(shard.getLoop(), shards.getShards().size()))
                 .toList();
         this.arrivalBarrier = new ArrivalBarrier(shards.getShards().stream()
                 .map(shard -> new SocketPollTracker(shard.getLoop()))

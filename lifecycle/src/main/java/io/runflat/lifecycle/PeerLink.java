@@ -104,7 +104,10 @@ final class PeerLink implements ControllerLink.Listener {
             link.sendMessage(
                     PeerProbe.CODEC,
                     new PeerProbe(
-                            localBrokerId, loop.getClock().getMonotonicNanos(), lastProbePadded ? PADDING : null, rate.hasSeenDelay()));
+                            localBrokerId,
+                            loop.getClock().getMonotonicNanos(),
+                            lastProbePadded ? PADDING : null,
+                            rate.hasSeenDelay()));
         }
     }
 

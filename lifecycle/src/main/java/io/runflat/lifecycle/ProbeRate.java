@@ -52,7 +52,9 @@ final class ProbeRate {
         useFullRateUntil(loop.getClock().getMonotonicMs() + 2 * MAX_TICKS_PER_ROUND * ControllerLink.TICK_MS);
     }
 
-    /** Called every {@link ControllerLink#TICK_MS}. A late call shows a pause that the peers' probes may have missed. */
+    /**
+     * Called every {@link ControllerLink#TICK_MS}. A late call shows a pause that the peers' probes may have missed.
+     */
     void handleTick(int linkCount, long lateThresholdMs) {
         long nowMs = loop.getClock().getMonotonicMs();
         if (nowMs - lastTickMs > ControllerLink.TICK_MS + lateThresholdMs) {

@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
  *     null from release 0.3.0
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-public record PeerProbe(int brokerId, long sendTimeNanos, byte @Nullable [] padding, @Nullable Boolean hasSeenDelay) {
+public record PeerProbe(
+        int brokerId,
+        long sendTimeNanos,
+        byte @Nullable [] padding,
+        @Nullable Boolean hasSeenDelay) {
     public static final MessageCodec<PeerProbe> CODEC = MessageCodec.create(PeerProbe.class);
 
     /**

@@ -7,10 +7,11 @@ import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Starts the new client connections of one shard in arrival order, with the time that its loop has to spare. Their first
- * requests would otherwise delay every step of the established connections. A late timer shows that the loop has a queue,
- * waits for a core or was paused, and reduces the rate to a minimum until the timer is punctual again. Pacing here
- * instead of at the listening socket lets replication connections on the same listener pass. Owned by the shard's loop.
+ * Starts the new client connections of one shard in arrival order, with the time that its loop has to spare. Their
+ * first requests would otherwise delay every step of the established connections. A late timer shows that the loop has
+ * a queue, waits for a core or was paused, and reduces the rate to a minimum until the timer is punctual again. Pacing
+ * here instead of at the listening socket lets replication connections on the same listener pass. Owned by the shard's
+ * loop.
  */
 public final class ConnectionPacer {
     private static final double MAX_STARTS_PER_SECOND = 1_000;
@@ -31,7 +32,7 @@ public final class ConnectionPacer {
     private final SequencedSet<Runnable> startTasks = new LinkedHashSet<>();
     private final TokenBucket starts;
     private final double startsPerPunctualTimer;
-    private int punctualCount;
+    private int punctualCount = MIN_PUNCTUAL_COUNT;
     private boolean timerScheduled;
 
     public ConnectionPacer(EventLoop loop, int shardCount) {

@@ -1,7 +1,5 @@
 package io.runflat.kafka.metadata;
 
-import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersionCollection;
-import org.jspecify.annotations.Nullable;
 import io.runflat.common.CodeProbes;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
@@ -14,8 +12,10 @@ import io.runflat.replication.Shards;
 import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersionCollection;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Advertises the registered APIs, and the features that follow from the cluster version. */
 public final class ApiVersionsApi implements ApiFamily {
@@ -96,9 +96,9 @@ public final class ApiVersionsApi implements ApiFamily {
             // librdkafka before 2.11.1 disables gzip, Snappy and LZ4 unless the range of Produce includes version 0.
             short minVersion = api.key() == ApiKeys.PRODUCE ? 0 : api.minVersion();
             versions.add(new ApiVersionsResponseData.ApiVersion()
-                            .setApiKey(api.key().id)
-                            .setMinVersion(minVersion)
-                            .setMaxVersion(api.maxVersion()));
+                    .setApiKey(api.key().id)
+                    .setMinVersion(minVersion)
+                    .setMaxVersion(api.maxVersion()));
         }
         return versions;
     }

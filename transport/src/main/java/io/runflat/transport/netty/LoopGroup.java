@@ -58,7 +58,9 @@ final class LoopGroup {
 
     /** Under the lock, the loops of every range have reached the command queue of that range's thread. */
     private synchronized void moveLoops(int threadIndex, long nowNanos) {
-        LoopBalancer.Move move = closing ? null : balancer.findMove(threadIndex, threads.get(threadIndex).countSockets(), nowNanos);
+        LoopBalancer.Move move = closing
+                ? null
+                : balancer.findMove(threadIndex, threads.get(threadIndex).countSockets(), nowNanos);
         if (move != null) {
             for (MovableExecutor executor : executors.subList(move.startIndex(), move.endIndex())) {
                 threads.get(threadIndex).moveExecutor(executor, threads.get(move.threadIndex()));

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A listening socket that spreads its connections over event loops, round robin.
  *
- * <p>It accepts at a limited rate, so that setting up connections does not fill the loops' turns. The rest wait
- * in the kernel's backlog.
+ * <p>It accepts at a limited rate, so that setting up connections does not fill the loops' turns. The rest wait in the
+ * kernel's backlog.
  */
 public final class SocketListener implements AutoCloseable {
     /**
@@ -74,8 +74,7 @@ public final class SocketListener implements AutoCloseable {
         SocketFamily socketFamily = acceptorLoop.getSocketFamily();
         Channel channel = socketFamily.createServerChannel();
         channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
-        channel.pipeline()
-                .addLast(new Acceptor(acceptorLoop, connectionLoops, acceptsPerMs, allocator, initializer));
+        channel.pipeline().addLast(new Acceptor(acceptorLoop, connectionLoops, acceptsPerMs, allocator, initializer));
         acceptorLoop.getNettyLoop().register(channel).syncUninterruptibly();
         ChannelFuture result = channel.bind(socketFamily.mapAddress(address)).awaitUninterruptibly();
         if (!result.isSuccess()) {
