@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.runflat.common.CodeProbes;
 import io.runflat.common.ControlBatches;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.TransactionalProducerIds;
@@ -12,6 +13,7 @@ import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
+import io.runflat.storage.TransactionHistory;
 import io.runflat.storage.TransactionalProducer;
 import io.runflat.storage.history.TransactionTable;
 import java.io.IOException;
@@ -153,6 +155,32 @@ class TransactionLogTest {
         assertThat(readBatches(first)).containsExactly(OLD_VALUE, FILLER);
         assertThat(first.getLog().getTransactionHistory().findSummary(0)).isNull();
         assertThat(first.getLog().getTransactionHistory().getPurgeOffset()).isGreaterThan(offsets.getLast());
+    }
+
+    @Test
+    void readersOfMoreSummariesThanTheCacheHoldsAllProceed() {
+        for (int count = 0; count < 200; count++) {
+            appendRecord(NEW_VALUE);
+            endTransaction(false);
+            TransactionTable table = (TransactionTable) first.getLog().getTransactionHistory();
+            if (table.countUnsummarizedAborts() == 2) {
+                table.summarizeAborts(2, 2, _ -> true);
+            }
+        }
+        commitFillers(1_500);
+        List<Long> offsets = new ArrayList<>();
+        TransactionHistory history = first.getLog().getTransactionHistory();
+        for (OffsetRange summary = history.findSummary(0);
+                summary != null;
+                summary = history.findSummary(summary.endOffset())) {
+            offsets.add(summary.startOffset());
+        }
+
+        cluster.waitUntil(() -> {
+            offsets.removeIf(offset -> first.getPartition().lookUpAborts(offset).status() == ReadStatus.OK);
+            return offsets.isEmpty();
+        });
+        assertThat(CodeProbes.getCounts()).containsKey("replication.summary_scan_delayed");
     }
 
     @Test
