@@ -40,6 +40,7 @@ They miss `transaction-delivery-commit` and `transaction-offsets-registration-wa
 | Finding | Kind |
 |---|---|
 | A leader aborted an orphan below `min.insync.replicas` (2 of 650 seeds) | Bug |
+| A delayed V1 TxnOffsetCommit on a connection that stayed open joined a later transaction, and lowered the committed offset (1 of 2,700) | Bug. The probe that admits a plain commit proves only an open socket. If another connection may have overtaken the request, the coordinator now closes its connection, as for EndTxn |
 | A load report during a shutdown read the released memory of a closed log (1 of 1,500) | Bug, unrelated to transactions |
 | A V1 abort succeeds after a timeout has already aborted, and the next request is fenced | The client's check took the abort for proof that no timeout had occurred. It now does so only for a commit, or an abort within the timeout |
 | A plain write was acknowledged after the final read | The final read started too early. It now waits for that write |

@@ -5,6 +5,7 @@ import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.coordinator.CoordinatorConfig;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.coordinator.CoordinatorRuntime;
+import io.runflat.groups.LateCommitFilter.ConnectionRule;
 import io.runflat.groups.log.GroupEntryFormat;
 import io.runflat.groups.log.GroupStore;
 import io.runflat.groups.log.LogEntry.GroupChange;
@@ -127,7 +128,8 @@ final class GroupCoordinator implements CoordinatorRuntime.Service<GroupStore, G
         CommitRequest commit = request.commit();
         // The member is validated in the task of the write, so that a later owner's fetch finds the offsets pending.
         TransactionalCommit.OffsetWriter writer = (number, onWritten) -> respondToWrite(
-                LateCommitFilter.Write.createCommit(commit, origin, /* needsConnection= */ true),
+                LateCommitFilter.Write.createCommit(
+                        commit, origin, request.canAdd() ? ConnectionRule.OPEN : ConnectionRule.CURRENT),
                 (leader, reply) -> leader.offsets()
                         .commitPendingOffsets(
                                 commit, new PendingOffsetStore.Transaction(request.producer(), number), reply),

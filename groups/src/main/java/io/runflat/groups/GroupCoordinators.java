@@ -5,6 +5,7 @@ import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.coordinator.CoordinatorError;
+import io.runflat.groups.LateCommitFilter.ConnectionRule;
 import io.runflat.groups.LateCommitFilter.Write;
 import io.runflat.groups.listing.GroupLister;
 import io.runflat.groups.logstart.LogStartLookup;
@@ -193,7 +194,7 @@ public final class GroupCoordinators {
     /** Completes once the accepted offsets are committed, which they are atomically. */
     public void commitOffsets(CommitRequest request, RequestOrigin origin, Consumer<ItemErrors<PartitionId>> callback) {
         submitWrite(
-                Write.createCommit(request, origin, /* needsConnection= */ false),
+                Write.createCommit(request, origin, ConnectionRule.NONE),
                 (leader, reply) -> leader.offsets()
                         .commitOffsets(
                                 request,

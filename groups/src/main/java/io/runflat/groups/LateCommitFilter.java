@@ -1,5 +1,6 @@
 package io.runflat.groups;
 
+import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.control.log.AdminChange;
 import io.runflat.control.ordering.ChangeHistory;
@@ -39,16 +40,28 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
     /** Below the estimated heap of a stored offset, so that the history has capacity for all of them. */
     private static final int STORE_BYTES_PER_RESOURCE = 192;
 
-    /** @param needsConnection false for a plain commit: a consumer may exit without waiting for its last one */
-    record Write(String groupId, ResourceAccess access, RequestOrigin origin, int generation, boolean needsConnection) {
-        static Write createCommit(CommitRequest request, RequestOrigin origin, boolean needsConnection) {
+    /** What a write requires of its client's connection. */
+    enum ConnectionRule {
+        /** For a plain commit: a consumer may exit without waiting for its last one. */
+        NONE,
+        OPEN,
+
+        /**
+         * It is open, and no other connection has overtaken it. Otherwise it is closed, and a live client repeats the
+         * write. Without KIP-890, nothing else keeps a delayed offset out of the producer's next transaction.
+         */
+        CURRENT
+    }
+
+    record Write(String groupId, ResourceAccess access, RequestOrigin origin, int generation, ConnectionRule rule) {
+        static Write createCommit(CommitRequest request, RequestOrigin origin, ConnectionRule rule) {
             ResourceAccess access = OffsetResources.createCommit(
                     request.groupId(), request.offsets().keySet());
-            return new Write(request.groupId(), access, origin, request.generation(), needsConnection);
+            return new Write(request.groupId(), access, origin, request.generation(), rule);
         }
 
         static Write createDeletion(String groupId, ResourceAccess access, RequestOrigin origin) {
-            return new Write(groupId, access, origin, /* generation= */ -1, /* needsConnection= */ true);
+            return new Write(groupId, access, origin, /* generation= */ -1, ConnectionRule.OPEN);
         }
     }
 
@@ -56,6 +69,7 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
         final Write write;
         final Runnable onAdmitted;
         final Consumer<CoordinatorError> onRejected;
+        CoordinatorError rejection = CoordinatorError.COORDINATOR_NOT_AVAILABLE;
         boolean isHeld;
         long holdStartNanos;
 
@@ -176,8 +190,7 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
                 queued.onAdmitted.run();
                 runningWrite = null;
             } else {
-                queued.onRejected.accept(
-                        error == CoordinatorError.NONE ? CoordinatorError.COORDINATOR_NOT_AVAILABLE : error);
+                queued.onRejected.accept(error == CoordinatorError.NONE ? queued.rejection : error);
             }
             queue.remove();
         }
@@ -188,7 +201,7 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
         Write write = queued.write;
         RequestOrigin origin = write.origin();
         long nowNanos = getNowNanos();
-        if (write.needsConnection() && !origin.isConnected().getAsBoolean()) {
+        if (write.rule() != ConnectionRule.NONE && !origin.isConnected().getAsBoolean()) {
             return Decision.REJECT;
         }
         if (write.generation() >= 0) {
@@ -197,6 +210,12 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
                             history.getChangeTimeNanos(OffsetResources.getGenerationId(write.groupId())))
                     .raiseMinSendTime(history.getChangeTimeNanos(
                             OffsetResources.getMemberEpochId(write.groupId(), write.generation())));
+        }
+        if (write.rule() == ConnectionRule.CURRENT
+                && history.mayBeOvertaken(origin, write.access().checkedIds())) {
+            CodeProbes.recordHit("groups.transaction_ambiguous_offsets_rejected");
+            queued.rejection = CoordinatorError.NETWORK_EXCEPTION;
+            return Decision.REJECT;
         }
         Decision decision = history.decideRequest(origin, write.access().checkedIds(), nowNanos);
         if (decision == Decision.AWAIT_CONFIRMATION

@@ -7,6 +7,7 @@ import static io.runflat.groups.GroupCluster.ORDERS_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PartitionId;
+import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.model.GroupOffsets;
 import io.runflat.groups.model.MemberIdentity;
@@ -34,6 +35,27 @@ class TransactionalOffsetsTest {
 
         assertThat(producer.sendOffset(ORDERS_0, 9)).isEqualTo(NONE);
         assertThat(producer.endTransaction(false)).isEqualTo(NONE);
+        assertThat(fetchStableOffset(ORDERS_0)).isEqualTo(6);
+    }
+
+    @Test
+    void delayedCommitOnAnOpenConnectionDoesNotJoinTheNextTransactionOfItsEpoch() {
+        TestProducer producer = TestProducer.startProducer(cluster, false);
+        long acceptNanos = cluster.createOrigin().readTimeNanos();
+        cluster.runForMs(100);
+        assertThat(producer.sendOffset(ORDERS_0, 5)).isEqualTo(NONE);
+        assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+        assertThat(producer.sendOffset(ORDERS_0, 6)).isEqualTo(NONE);
+
+        RequestOrigin current = cluster.createOrigin();
+        long nowNanos = current.readTimeNanos();
+        producer.origin = new RequestOrigin(
+                nowNanos, current.arrival(), nowNanos - acceptNanos, acceptNanos, -2, () -> true, () -> true);
+        var delayed = producer.startOffsetCommit(GroupCluster.createCommit(MemberIdentity.NONE, -1, ORDERS_0, 5));
+        assertThat(cluster.awaitResult(delayed).error()).isEqualTo(CoordinatorError.NETWORK_EXCEPTION);
+
+        producer.origin = null;
+        assertThat(producer.endTransaction(true)).isEqualTo(NONE);
         assertThat(fetchStableOffset(ORDERS_0)).isEqualTo(6);
     }
 

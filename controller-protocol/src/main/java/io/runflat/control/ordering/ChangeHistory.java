@@ -102,6 +102,14 @@ public final class ChangeHistory {
                 : Decision.AWAIT_CONFIRMATION;
     }
 
+    /**
+     * Returns whether another connection has changed one of {@code resourceIds} since the request may have been sent.
+     */
+    public boolean mayBeOvertaken(RequestOrigin origin, Collection<Long> resourceIds) {
+        return getForeignTimeNanos(resourceIds, origin.connectionId())
+                > Math.max(origin.minSendTimeNanos(), origin.getIdleStartNanos());
+    }
+
     private long getForeignTimeNanos(Collection<Long> resourceIds, long connectionId) {
         if (resourceIds.isEmpty()) {
             return Long.MIN_VALUE;

@@ -1,6 +1,7 @@
 package io.runflat.kafka.group;
 
 import io.runflat.common.PartitionId;
+import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.GroupCoordinators;
 import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.CommittedOffset;
@@ -89,8 +90,16 @@ final class TxnOffsetCommitApi implements ApiFamily {
                                         /* retentionMs= */ -1,
                                         offsets)),
                         context.getOrigin(),
-                        errors -> context.buildResponse(
-                                offsets.size(), () -> createResponse(request, context.getVersion(), topics, errors)));
+                        errors -> {
+                            if (errors.error() == CoordinatorError.NETWORK_EXCEPTION) {
+                                context.closeConnection(
+                                        "the offsets may belong to an earlier transaction, so the client must repeat them");
+                            } else {
+                                context.buildResponse(
+                                        offsets.size(),
+                                        () -> createResponse(request, context.getVersion(), topics, errors));
+                            }
+                        });
     }
 
     /** @param topics parallel to those of {@code request} */
