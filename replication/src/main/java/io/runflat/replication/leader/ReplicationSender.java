@@ -1,5 +1,6 @@
 package io.runflat.replication.leader;
 
+import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordStage;
 import io.runflat.metadata.BrokerInfo;
@@ -12,7 +13,6 @@ import io.runflat.replication.state.ShardContext;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -244,9 +244,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
             long overheadBytes = (long) sendQueue.size() * LeaderMessages.DATA_ENTRY_OVERHEAD;
             ByteBuf message =
                     startMessage(Math.clamp(expectedBytes + overheadBytes, 0, MAX_MESSAGE_BYTES + MAX_CHUNK_BYTES));
-            while (!sendQueue.isEmpty() && message.readableBytes() < MAX_MESSAGE_BYTES) {
-                takeNextStream().writeEntries(message);
-            }
+            writeStreams(message);
             expectedBytes = sendQueue.isEmpty() ? 0 : expectedBytes - message.readableBytes();
             sendMessage(message);
         }
@@ -256,13 +254,24 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
      * Live streams are served round-robin. Catch-up serves the smallest backlog first: with equal shares of a rate
      * below the sum of the append rates, no stream would reach its log end and leave the rate to the others.
      */
-    private Stream takeNextStream() {
-        if (kind == ConnectionKind.LIVE) {
-            return sendQueue.remove();
+    private void writeStreams(ByteBuf message) {
+        boolean isCatchUp = kind != ConnectionKind.LIVE;
+        if (isCatchUp && sendQueue.size() > 1) {
+            List<Stream> streams = new ArrayList<>(sendQueue);
+            streams.sort(Comparator.comparingLong(Stream::countUnsentRecords));
+            sendQueue.clear();
+            sendQueue.addAll(streams);
         }
-        Stream next = Collections.min(sendQueue, Comparator.comparingLong(Stream::countUnsentRecords));
-        sendQueue.remove(next);
-        return next;
+        while (!sendQueue.isEmpty() && message.readableBytes() < MAX_MESSAGE_BYTES) {
+            Stream stream = sendQueue.remove();
+            stream.writeEntries(message);
+            if (isCatchUp
+                    && stream.equals(sendQueue.peekLast())
+                    && stream.countUnsentRecords() <= sendQueue.element().countUnsentRecords()) {
+                // It has enqueued itself again, and its backlog is still the smallest.
+                sendQueue.addFirst(sendQueue.removeLast());
+            }
+        }
     }
 
     private void releaseCredit() {
