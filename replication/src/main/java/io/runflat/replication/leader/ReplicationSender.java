@@ -1,6 +1,5 @@
 package io.runflat.replication.leader;
 
-import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordStage;
 import io.runflat.metadata.BrokerInfo;
@@ -13,6 +12,7 @@ import io.runflat.replication.state.ShardContext;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
