@@ -50,3 +50,19 @@ The ID was then initialized and used again. All 1,000 records became visible onc
 
 librdkafka 2.14.1 passes its tests 0055, 0061, 0103, 0129 and 0137. kafka-python 2.3.0 and kafkajs 2.2.4 commit and abort transactions. They and kcat read the 300 committed records of a topic with 9,000 aborted ones of 10 KB,
 which ended in an open transaction. No client missed the list of aborted transactions.
+
+## Latency of `read_committed` beside Kafka 4.4
+
+`bench run --bootstrap-server … --transactional-producers 8 --transaction-rate 2 --rate 100 --partitions 12 --duration 27s`, at commit 45a9ae55. Three brokers, one controller and the clients shared three cores
+without pinning, on a machine with a load average of 115 to 170, so only the ratios mean much. Each broker had a loop-mounted ext4 file system. In a stall run, each was frozen for 2 s in turn. The systems alternated.
+
+| From a transaction's intended start to its read | Runflat p50 | Runflat p99 | Kafka p50 | Kafka p99 |
+|---|---|---|---|---|
+| Healthy | 23, 21, 23 ms | 73, 69, 56 ms | 96, 95, 81 ms | 215, 338, 191 ms |
+| Three stalls | none, 21, 24 ms | none, 55, 43 ms | 96, 91, 82 ms | 2,408, 2,327, 2,310 ms |
+
+A first attempt with 6 producers at 5 transactions/s overloaded Kafka, whose p99 was 6 to 13 s with or without stalls. Runflat had 74 to 121 ms there. Before the processes got a higher priority than the machine's other work, one healthy run of Runflat had 668 ms.
+
+The first stall run has no figure, because the checker reported a fatal `InvalidTxnStateException` for a producer's first commit, before any stall. The producer still had unsent batches, and only EndTxn makes that error fatal.
+The Java client 4.4.0 tests for unsent batches before it locks its request queue, so a commit can overtake them when its sender thread is preempted in between. The coordinator then sees an empty transaction, and nothing is written.
+This is inferred from the log and the client's source, and was not reproduced.
