@@ -42,7 +42,13 @@ public final class ReplicaChecker {
         this.deletions = new DeletionChecker(history, cluster.getScheduler()::getNowMs);
         cluster.addImageListener(image -> image.topics().values().forEach(topic -> {
             for (int index = 0; index < topic.partitions().size(); index++) {
-                deletions.recordConfig(new PartitionId(topic.id(), index), topic.config());
+                PartitionId partitionId = new PartitionId(topic.id(), index);
+                deletions.recordConfig(partitionId, topic.config());
+                if (topic.config().isTiered() && !losesRecords()) {
+                    // A collector stores its log start before any listener of a replica has seen it.
+                    topic.partitions().get(index).deletedPrefixes().positions()
+                            .forEach(prefix -> deletions.checkStartOffset("The metadata", partitionId, prefix.offset()));
+                }
             }
         }));
     }
