@@ -49,8 +49,6 @@ public final class ReplicaState {
     private boolean notificationScheduled;
     private @Nullable ReadBarrier barrier;
     private @Nullable RemoteLog remoteLog;
-    /** The stable offset when an outage of the store last refused a write. */
-    private long outageEndOffset;
 
     public ReplicaState(
             ShardContext shard, DataDirectory directory, LogStore store, PartitionLog log, TopicInfo topic) {
@@ -132,21 +130,23 @@ public final class ReplicaState {
     }
 
     /**
-     * In an outage of the store, tiered topics leave the last free space to the offsets topic. After it, the waiting
-     * producers would fill that space before the first eviction, so a log first evicts what it could not upload.
+     * Tiered topics leave the last free space to the offsets topic: without spare space, a log takes writes only once
+     * it has evicted what it can upload. That also paces the producers that have waited for the end of an outage.
      */
     public boolean isOutOfTieredSpace() {
         RemoteLogStore remoteStore = findRemoteStore();
         if (remoteStore == null || directory.hasSpareSpace()) {
             return false;
         }
-        if (!remoteStore.isAvailable()) {
-            outageEndOffset = log.getTransactionHistory().getLastStableOffset(log.getCommittedOffset());
-            return true;
-        }
-        List<HeldRange> held =
-                outageEndOffset > log.getStartOffset() ? log.getRanges().listHeldRanges() : List.of();
-        return !held.isEmpty() && held.getFirst().range().endOffset() <= outageEndOffset;
+        long stableOffset = log.getTransactionHistory().getLastStableOffset(log.getCommittedOffset());
+        RemoteHead head = log.getRemoteHead();
+        return !remoteStore.isAvailable()
+                || log.getRanges().listHeldRanges().stream()
+                        .map(HeldRange::range)
+                        .anyMatch(range -> range.endOffset() <= stableOffset
+                                && (head == null
+                                        || range.endOffset() > head.getEndOffset()
+                                        || head.coversRange(range.startOffset(), range.endOffset())));
     }
 
     public UnsequencedProducers getUnsequencedProducers() {

@@ -46,8 +46,12 @@ public final class ReplicaChecker {
                 deletions.recordConfig(partitionId, topic.config());
                 if (topic.config().isTiered() && !losesRecords()) {
                     // A collector stores its log start before any listener of a replica has seen it.
-                    topic.partitions().get(index).deletedPrefixes().positions()
-                            .forEach(prefix -> deletions.checkStartOffset("The metadata", partitionId, prefix.offset()));
+                    topic.partitions()
+                            .get(index)
+                            .deletedPrefixes()
+                            .positions()
+                            .forEach(
+                                    prefix -> deletions.checkStartOffset("The metadata", partitionId, prefix.offset()));
                 }
             }
         }));
