@@ -61,3 +61,19 @@ A timeout uses the higher of two lower bounds of the age: the monotonic time sin
 - Kafka Streams recovers from `PRODUCER_FENCED` but not from `INVALID_TXN_STATE`, so a commit after a timeout gets the former.
 - A failed FindCoordinator costs librdkafka 500 ms, so a lookup waits for an election.
 - The Java client uses V2 only if `transaction.version` is finalized at 2.
+
+## Measurements
+
+[Performance](../../docs/performance.md#transactions) has the runs. Everything shared three cores, at a load average of 110 to 130 on 32 cores, so the times are far above those of a quiet machine. The warm-up of 3,500 transactions may favor Runflat.
+
+| Target | Result, by the medians |
+|---|---|
+| Twice Kafka's back-to-back rate | 3.7 times with one producer, and 3.5 with 16. Brokers used 13 ms of CPU per serial transaction, against 84 |
+| Half of Kafka's `read_committed` p99 | 26 ms against 70 |
+| A pause of 0.5 s at a coordinator's crash | **Missed**: 0.53 s, with 0.47 to 0.59 over five runs. The election takes [266 to 602 ms](quorum-commit.md), and the client adds its backoff of 100 ms |
+
+The first comparison used default backoffs. Kafka then took 261 ms per transaction in one run, against 12, which measures the client's sleeps and not the brokers. The benchmark now sets `retry.backoff.ms=1` for both systems, and `add.partitions.to.txn.retry.backoff.ms=1` for Kafka.
+
+librdkafka's five transaction tests (0055, 0061, 0103, 0129, 0137) passed at the first attempt, and so did 0098. Its 0113 fails on `group.initial.rebalance.delay.ms=0`. That default stays, because a held JoinGroup costs 305 s if its coordinator falls silent.
+
+The participant's rules are in [their own record](transaction-participant.md), and so is [storage](transaction-storage.md).
