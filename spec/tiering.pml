@@ -1,5 +1,5 @@
 /*
- * Tiered storage, a design that is NOT BUILT: uploads, remote heads, eviction and garbage collection.
+ * Tiered storage: uploads, remote heads, eviction and garbage collection.
  * journal/decisions/tiered-storage-model.md states the rules and explains each counterexample.
  *
  * It assumes what other models check: an ordinary election keeps every commit (partition.pml), a follower keeps exactly

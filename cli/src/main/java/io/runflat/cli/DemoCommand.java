@@ -74,6 +74,7 @@ public final class DemoCommand extends ConsoleCommand {
             ClusterOptions options = new ClusterOptions(directory.getPath())
                     .setLauncher(RunflatLauncher.findLauncher())
                     .setBasePort(0)
+                    .useDirectoryStore()
                     .setFaultInjection(true);
             if (isSmallMachine) {
                 options.addJvmOption(_ -> true, "-XX:TieredStopAtLevel=1");

@@ -30,7 +30,6 @@ record TieredCluster(LocalCluster nodes, JavaClients clients, Admin admin, Map<I
 
     static TieredCluster startCluster(ClusterOptions options) {
         options.setProperty(Node::isBroker, "storage.memory.bytes", Integer.toString(16 << 20));
-        options.addJvmOption(Node::isBroker, "-Drunflat.unfinished.tiered.storage=true");
         Map<Integer, MonitoringClient> monitors = MonitoringClient.configureListeners(options, List.of(1, 2, 3));
         LocalCluster nodes = LocalCluster.startCluster(options);
         JavaClients clients = new JavaClients(nodes.getBootstrapServers());

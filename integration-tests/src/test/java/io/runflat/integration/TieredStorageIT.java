@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.runflat.common.TopicId;
 import io.runflat.common.store.ObjectStoreException;
 import io.runflat.local.cluster.ClusterOptions;
-import io.runflat.local.cluster.Node;
 import io.runflat.objectstore.DirectoryObjectStore;
 import io.runflat.storage.ObjectKey;
 import java.io.IOException;
@@ -45,9 +44,8 @@ class TieredStorageIT {
 
     @BeforeAll
     static void startCluster() {
-        store = new DirectoryObjectStore(directory.resolve("objects"));
-        options = TestCluster.createOptions(directory, 3, 1)
-                .setProperty(Node::isBroker, "remote.storage.url", "file://" + directory.resolve("objects"));
+        store = new DirectoryObjectStore(directory.resolve("cluster/objects"));
+        options = TestCluster.createOptions(directory, 3, 1).useDirectoryStore();
         cluster = TieredCluster.startCluster(options);
     }
 
@@ -199,7 +197,7 @@ class TieredStorageIT {
             assertThat(wrongDirectory).doesNotExist();
             topic.assertLogHasAcknowledgedValues();
         } finally {
-            restartFirstBroker(directory.resolve("objects"));
+            restartFirstBroker(directory.resolve("cluster/objects"));
         }
         cluster.waitForEviction("unshared", 200);
     }
@@ -223,7 +221,7 @@ class TieredStorageIT {
         try {
             return store.listKeys("", "").stream()
                     .filter(key -> key.contains(topicPrefix))
-                    .map(directory.resolve("objects")::resolve)
+                    .map(directory.resolve("cluster/objects")::resolve)
                     .toList();
         } catch (ObjectStoreException _) {
             // A broker has deleted a file during the listing.

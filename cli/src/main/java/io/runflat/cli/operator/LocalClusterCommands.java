@@ -105,6 +105,7 @@ public final class LocalClusterCommands {
                     .setBasePort(basePort.or(() -> existing.map(ClusterLayout::basePort))
                             .orElse(DEFAULT_BASE_PORT))
                     .setFaultInjection(hasFaultInjection)
+                    .useDirectoryStore()
                     .setDetached(true);
             nodeProperties.forEach(options::setProperty);
             LocalCluster cluster = LocalCluster.openCluster(options);

@@ -101,6 +101,11 @@ public final class ClusterOptions {
         return this;
     }
 
+    /** Lets topics be tiered, with {@code objects} in the cluster's directory as the store. */
+    public ClusterOptions useDirectoryStore() {
+        return setProperty(Node::isBroker, "remote.storage.url", "file://" + directory.resolve("objects"));
+    }
+
     public ClusterOptions addJvmOption(Predicate<Node> selector, String option) {
         jvmOptions.add(new JvmOption(selector, option));
         return this;

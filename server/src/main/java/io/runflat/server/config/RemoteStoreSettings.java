@@ -63,9 +63,6 @@ final class RemoteStoreSettings {
     /** Returns a store that has not been accessed yet, or null if {@code values} name none. */
     static @Nullable BlockingObjectStore createStore(SettingValues values) {
         String url = values.findValue(URL).orElse("");
-        if (!url.isEmpty() && !Boolean.getBoolean("runflat.unfinished.tiered.storage")) {
-            throw values.createConflict(URL, "tiered storage is not supported yet");
-        }
         Matcher s3Url = S3_URL.matcher(url);
         for (Setting<?> setting : List.of(ENDPOINT, CREDENTIALS_FILE)) {
             if (values.findValue(setting).isPresent() != s3Url.matches()) {

@@ -18,7 +18,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.SetSystemProperty;
 
 class NodeConfigTest {
     private static final long GIB = 1L << 30;
@@ -212,7 +211,6 @@ class NodeConfigTest {
                 "log.dirs=/a;remote.storage.url=file:///a/objects | must not be inside log.dirs",
                 "remote.storage.ulr=s3://bucket | did you mean remote.storage.url"
             })
-    @SetSystemProperty(key = "runflat.unfinished.tiered.storage", value = "true")
     void rejectsAnIncompleteObjectStore(String overrides, String expectedMessage) {
         assertThatThrownBy(() -> parseConfig(overrides))
                 .isInstanceOf(ConfigException.class)
