@@ -23,7 +23,8 @@ apply a timed-out write minutes later, or be another bucket than the peers'. A G
 | Credentials | One file, read for each request | The SDK's providers and profiles, several of which contact a metadata address |
 
 A damaged footer must not stop uploads, or one deleted object would fill the disks. The next object then links to the old head as a whole, which works again once that object is restored.
-The price of a manifest in the footers remains: while an object that stands for a group is missing, the whole group is unreachable. The keys and each object's header would suffice to find it by a listing.
+At first, a missing object that stood for a group hid the whole group, 4,096 objects at the second level. Such a link now also names the object before it, whose footer lists the rest.
+The head has no such second entry. The keys and each object's header would suffice to find the others by a listing.
 
 Not built: hedged GETs, pacing the decoders by the background budget, and `remote restore`. A restore needs topics and group offsets in the bucket, and a scan of all objects to rebuild the index of aborted transactions.
 

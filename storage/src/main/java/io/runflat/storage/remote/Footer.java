@@ -36,6 +36,7 @@ record Footer(
 
     private static final long MAGIC = 0x52464F424A000001L;
     private static final int CHUNK_ENTRY_BYTES = 2 * Long.BYTES + 3 * Integer.BYTES;
+    private static final int LINK_BYTES = ManifestEntry.SIZE + Integer.BYTES + 1;
     private static final int MAX_CHUNK_BYTES = 128 << 20;
 
     /**
@@ -53,8 +54,16 @@ record Footer(
             int checksum,
             @Nullable LostRange lost) {}
 
-    /** A link of level 0 stands for its object. Any other also stands for the objects after the preceding link. */
-    record Link(ManifestEntry entry, int level) {}
+    /**
+     * A link of level 0 stands for its object. Any other also stands for the objects after the preceding link.
+     *
+     * @param predecessor of the linked object. It leads to the rest of a group whose last object is damaged
+     */
+    record Link(ManifestEntry entry, int level, @Nullable ManifestEntry predecessor) {
+        Link(ManifestEntry entry, int level) {
+            this(entry, level, null);
+        }
+    }
 
     /** Returns the index of the chunk that contains {@code offset}. */
     int findChunk(long offset) {
@@ -100,7 +109,10 @@ record Footer(
                 && successors.get(successors.size() - fanOut + 1).level() <= last.level()) {
             // This footer lists the links that the next level replaces.
             List<Link> group = successors.subList(successors.size() - fanOut + 1, successors.size());
-            last = new Link(includeTimestamps(last.entry(), group), last.level() + 1);
+            last = new Link(
+                    includeTimestamps(last.entry(), group),
+                    last.level() + 1,
+                    links.getLast().entry());
             group.clear();
         }
         successors.add(last);
@@ -145,7 +157,12 @@ record Footer(
             }
         }
         output.writeInt(links.size());
-        links.forEach(link -> link.entry().writeTo(output).writeInt(link.level()));
+        for (Link link : links) {
+            link.entry().writeTo(output).writeInt(link.level()).writeBoolean(link.predecessor() != null);
+            if (link.predecessor() != null) {
+                link.predecessor().writeTo(output);
+            }
+        }
     }
 
     /** @throws MalformedDataException unless {@code input} is the footer that {@code entry} refers to */
@@ -201,14 +218,22 @@ record Footer(
     private static List<Link> readLinks(ObjectKey key, ByteBuf input) {
         List<Link> links = new ArrayList<>();
         long offset = 0;
-        for (int count = ElementCounts.readCount(input, ManifestEntry.SIZE + Integer.BYTES); count > 0; count--) {
+        for (int count = ElementCounts.readCount(input, LINK_BYTES); count > 0; count--) {
+            checkFormat(input.isReadable(LINK_BYTES), "The manifest is truncated");
             ManifestEntry entry = ManifestEntry.readFrom(input);
             checkFormat(
                     Math.max(offset, entry.key().baseOffset()) < entry.validEndOffset()
                             && entry.validEndOffset() <= key.baseOffset(),
                     "A manifest entry is out of order: entry=%s",
                     entry);
-            links.add(new Link(entry, input.readInt()));
+            Link link = new Link(entry, input.readInt(), input.readBoolean() ? ManifestEntry.readFrom(input) : null);
+            checkFormat(
+                    link.predecessor() == null
+                            || link.predecessor().key().baseOffset()
+                                    < entry.key().baseOffset(),
+                    "A predecessor is out of order: link=%s",
+                    link);
+            links.add(link);
             offset = entry.validEndOffset();
         }
         return List.copyOf(links);

@@ -45,7 +45,7 @@ final class ObjectReader {
     /** Follows only the objects that end above {@code offset}, so those below the log start may be deleted. */
     void locateOffset(
             ManifestEntry head, long offset, Consumer<Location> onFound, Consumer<ObjectStoreException> onFailure) {
-        followEntry(head, List.of(), offset, onFound, onFailure);
+        followEntry(head, null, List.of(), offset, onFound, onFailure);
     }
 
     /**
@@ -66,7 +66,13 @@ final class ObjectReader {
             }
             List<Footer.Link> links = previous.followingLinks();
             if (!links.isEmpty() && offset < links.getFirst().entry().validEndOffset()) {
-                followEntry(links.getFirst().entry(), links.subList(1, links.size()), offset, onFound, onFailure);
+                followEntry(
+                        links.getFirst().entry(),
+                        links.getFirst().predecessor(),
+                        links.subList(1, links.size()),
+                        offset,
+                        onFound,
+                        onFailure);
                 return;
             }
         }
@@ -75,6 +81,7 @@ final class ObjectReader {
 
     private void followEntry(
             ManifestEntry entry,
+            @Nullable ManifestEntry predecessor,
             List<Footer.Link> followingLinks,
             long offset,
             Consumer<Location> onFound,
@@ -92,6 +99,7 @@ final class ObjectReader {
                         if (linked.validEndOffset() > offset) {
                             followEntry(
                                     linked.withValidEnd(Math.min(linked.validEndOffset(), entry.validEndOffset())),
+                                    links.get(index).predecessor(),
                                     limitLinks(links.subList(index + 1, links.size()), entry.validEndOffset()),
                                     offset,
                                     onFound,
@@ -102,7 +110,14 @@ final class ObjectReader {
                     onFailure.accept(new ObjectStoreException(
                             ObjectStoreException.Reason.NOT_FOUND, "The manifest starts above offset " + offset));
                 },
-                onFailure);
+                failure -> {
+                    if (failure.isDamage() && predecessor != null && offset < predecessor.validEndOffset()) {
+                        long endOffset = Math.min(predecessor.validEndOffset(), entry.validEndOffset());
+                        followEntry(predecessor.withValidEnd(endOffset), null, List.of(), offset, onFound, onFailure);
+                    } else {
+                        onFailure.accept(failure);
+                    }
+                });
     }
 
     private static List<Footer.Link> limitLinks(List<Footer.Link> links, long endOffset) {

@@ -145,6 +145,21 @@ class RemoteLogTest {
     }
 
     @Test
+    void missingObjectHidesNoOtherUnlessItIsTheNewest() {
+        List<String> keys = uploadBatches(500);
+        assertThat(keys).hasSizeGreaterThan(27);
+        for (String key : keys.subList(0, keys.size() - 1)) {
+            byte[] object = remote.store.getObjects().remove(key);
+            remote.restartBroker();
+            ObjectKey missing = RemoteFixture.parseKey(key);
+            assertThat(remote.readBatches(0, 10_000))
+                    .isEqualTo(new ReadResult(ReadStatus.FAILED, missing.baseOffset()));
+            assertThat(remote.readBatches(missing.endOffset(), 10_000).status()).isEqualTo(ReadStatus.OK);
+            remote.store.getObjects().put(key, object);
+        }
+    }
+
+    @Test
     void continuesUploadsAfterAMissingHeadObject() {
         String key = uploadBatches(100).getLast();
         byte[] object = remote.store.getObjects().remove(key);
