@@ -39,6 +39,13 @@ Not built: hedged GETs, pacing the decoders by the background budget, and `remot
 
 The last two need a late PUT or a second forced election at one moment, so the model and the scripted tests cover them.
 
+Two runs of `bench run --brokers 4 --random-faults` on SeaweedFS, with a replay and with transactions and topic churn or `retention.bytes`, had no violation. Jazzer ran 3 million objects without a finding.
+
+## Upload CPU
+
+Of 59 to 72 broker CPU seconds in 63 s of the manual's load, the requests took 3.8, the encoding and comparison 0.9, and the segment reads 0.9: 10 to 13% on top of the rest without the compiler.
+Compiling the SDK took another 3 to 5.5 s, because the first uploads fell into the measured period. The requests are the part to reduce.
+
 ## Wrong guesses
 
 - The first tests of damage and outages expected a consumer to stop once the leader had evicted a segment. It got correct records, from the log's tail in memory. The tests now displace that, and wait for the followers' evictions too.
