@@ -1,6 +1,6 @@
 # Tiered storage: the model and the corrected design
 
-**Tiered storage is not built, and `remote.storage.enable=true` is refused.** This is the protocol to build, as `spec/tiering.pml` checks it.
+This is the protocol as `spec/tiering.pml` checks it. [The replicas](tiered-replicas.md) and [the objects](tiered-storage-objects.md) record how it was built, and where the code differs.
 
 ## Problem
 
