@@ -24,7 +24,7 @@ A replica must count offsets that only the store has as a copy, through crashes,
 
 ## What the simulator found
 
-`--tiered` adds a store with faults to any scenario. SEEDS
+`--tiered` adds a store with faults to any scenario. About 3,800 seeds of the default mix, 1,100 of `FORCED_ELECTIONS` and 320 of other scenarios ran during the work. The last 600, after all fixes, pass.
 
 | Seed | Finding | Fix |
 |---|---|---|
@@ -34,6 +34,7 @@ A replica must count offsets that only the store has as a copy, through crashes,
 | 1536 | A consumer waited for a leader with a stalled disk, whose peers had evicted the offset | Such a leader also reads the store |
 | 1059, forced | The checker's own: it visited objects by end offset, and missed one of a new history | It visits them by base offset |
 | 3240 | The checker's own: it did not know a log start that only the metadata had | It now checks those too |
+| 3154, forced | Not tiering: a replaced ISR that was cut off served records that the forced leader had deleted. That is a [stated limit](../../docs/guarantees.md#protocol-limits), which the check does not exempt | None |
 
 Each of the 16 `tier-*` mutations of these classes fails a test. Twelve also ran on 25 seeds, which noticed six: the others need a rare order of events, or meet a second check.
 
@@ -45,7 +46,7 @@ Each of the 16 `tier-*` mutations of these classes fails a test. Twelve also ran
 |---|---|---|
 | While the store is unavailable | 512 MiB | 7, all after the outage: the waiting producers filled the reserve before the first eviction |
 | Also until the log has evicted what that outage had left | 384 MiB | 81: the disk was full before the first request had timed out, and again afterwards |
-| While the log has a segment that it can upload or evict, or the store is unavailable | 384 MiB | FULLDISK |
+| While the log has a segment that it can upload or evict, or the store is unavailable | 384 MiB | 1, in the catch-up. Writes later paused for up to 2.7 s, probably because so small a volume loses its spare space before the 80% at which eviction starts |
 
 ## Wrong guesses
 
