@@ -71,7 +71,7 @@ four to five times, so its cost is the codec and the compilers. The deltas and t
 | Now, with [a probe every 300 ms while idle](../../experiments/idle-probes/README.md) | 3.0 | 1.4 |
 
 Peer probes are nearly all of the cost. The slower rate was rejected: an idle cluster then misses pauses of 100 ms, detects packet loss late, and demoted a broker for a loss that all of them had.
-With 100 ms, four cases of `ImpairmentTest` still failed. The target of 2% needs probes that use the replication traffic, or a decision that an idle cluster may detect less.
+With 100 ms, four cases of `ImpairmentTest` still failed. [A rate that follows the evidence](probe-rate.md) came next.
 
 ## Found on the way
 

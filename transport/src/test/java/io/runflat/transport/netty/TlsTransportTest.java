@@ -1,6 +1,7 @@
 package io.runflat.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -18,6 +19,8 @@ import io.runflat.transport.tls.TlsSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -29,10 +32,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -102,6 +108,33 @@ class TlsTransportTest {
                 bindListener(new TlsAcceptor(context, 100, loops, _ -> fatalErrors.add(new AssertionError())));
         try (Socket socket = new Socket(InetAddress.ofLiteral(HOST), endpoint.port())) {
             assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(10);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void skipsTheHandshakeOfAClientThatClosedInTheBacklog() throws Exception {
+        Endpoint endpoint = startEchoServer(HOST);
+        SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+        engine.setUseClientMode(true);
+        ByteBuffer hello = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+        engine.wrap(ByteBuffer.allocate(0), hello);
+        CompletableFuture<Void> loopBlocked = new CompletableFuture<>();
+        CompletableFuture<Void> clientClosed = new CompletableFuture<>();
+        loops.getFirst().execute(() -> {
+            loopBlocked.complete(null);
+            clientClosed.join();
+        });
+        loopBlocked.get();
+
+        try (Socket socket = new Socket(InetAddress.ofLiteral(HOST), endpoint.port())) {
+            socket.getOutputStream().write(hello.array(), 0, hello.position());
+            socket.shutdownOutput();
+            clientClosed.complete(null);
+            // A close with unread input resets the connection.
+            assertThatThrownBy(socket.getInputStream()::read).isInstanceOf(SocketException.class);
+        } finally {
+            clientClosed.complete(null);
         }
     }
 
