@@ -29,6 +29,8 @@ One option was dropped without a measurement: taking a V2 decision as the grant 
 - An orphan was aborted below `min.insync.replicas`. The simulator found that.
 - The limit on skipped aborted bytes first allowed each partition a whole read, so one task could scan 512 MiB of headers. It now ends the read within the range.
 
+Each of the 24 mutations fails its unit test. Six ran on 20 seeds of the `TRANSACTIONS` scenario, which caught all but `transaction-delivery-commit`.
+
 ## Stock applications
 
 Three brokers, one controller and two applications shared three cores. Each application read 500 records/s for 100 s from six partitions. About every 10 s a broker was killed, stopped, paused for 2 or 5 s, or had its
@@ -44,6 +46,9 @@ disk stalled for 3 s, or the applications were killed. One `read_committed` cons
 | MirrorMaker 4.4.0, within one cluster | 1 kill | 50,000 | 0 | 21 s |
 
 For Streams and Spring, the long pauses come from the applications' own restarts. Without those, and with a controller outage of 8 s added, each had two pauses above 2 s, of 2.1 to 2.2 s, both while a broker was paused for 2 s.
+
+Streams, Spring, Connect and Flink with `POOLING` ran again at commit 8d113152, with 45,000 records and controller outages, and had no violation. Spring paused for 61 s after its own kill: its consumers waited for
+the pending offsets of the killed process until `transaction.timeout.ms`.
 
 Flink's window between a checkpoint and its commit is too short to hit by chance. So its `FlinkKafkaInternalProducer` wrote a transaction and exited, all nodes were killed, and another process resumed and committed it twice.
 The ID was then initialized and used again. All 1,000 records became visible once.
