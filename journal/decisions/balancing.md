@@ -57,7 +57,25 @@ A drain of about 130 replicas from one of four brokers, with all nodes and the g
 | Starts | Drain, s | Delivery p99 of the worst second, ms |
 |---|---|---|
 | Not paced | 4 | 184 |
-| Paced | 26 | 53 |
+| Paced, two runs | 26; 26 | 53; 178 |
+| Paced, with the ahead-of-time cache | 26 | 55, in the first second; then at most 42 |
+
+The 178 ms was the drain's first second, and the next seconds had up to 69. That run had 21 to 38 ms before the drain, and a run without a drain had 13 to 38. Only the last row had the cache, and its machine was less busy.
+So the pace ends the seconds above 100 ms, but the first move of a cold cluster can still exceed 50 ms. Its cost was not profiled.
+
+## Real processes
+
+One run of `bench run` with five brokers of two shards, 48 partitions and 5,000 keyed messages/s, on the same three cores, before the starts were paced. No record was lost or duplicated.
+
+| Event | Result | Delivery p99 of the worst second, ms |
+|---|---|---|
+| The balancer is turned on, with the busiest shard at 116% | 4 handovers, then 102%, and no move for 50 s | 58, against 15 to 23 before |
+| A fifth broker | 30 replicas in 17 s, then 8 handovers | 153 |
+| A drain | 30 replicas in 9 s, then 103%, and no move for 43 s | 165 |
+
+The percentages are the balancer's own estimate. One partition that took 20,000 records/s for 70 s on three brokers caused no move.
+
+A report of 4,000 idle leaders took 3.4 ms of a broker's CPU, or 0.03% of a core at the default interval: 40 s with 200 reports took 1,406 ms, and 723 ms without any.
 
 ## Found by the simulator
 

@@ -72,7 +72,8 @@ class ClusterSimulatorTest {
                 .containsKeys(
                         "controller.move_for_drain",
                         "controller.move_for_load",
-                        "controller.relocated_replica_restored");
+                        "controller.relocated_replica_restored")
+                .doesNotContainKey("controller.planning_failed");
     }
 
     @Test

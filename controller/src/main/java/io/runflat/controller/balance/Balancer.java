@@ -55,6 +55,7 @@ public final class Balancer {
 
     private static final long STEP_MS = 100;
     private static final int MAX_PLANNED_MOVE_COUNT = 10_000;
+    private static final Plan FAILED_PLAN = new Plan(List.of(), "Planning failed; see the controller's log", null);
     private static final long MIN_PLAN_GAP_MS = 200;
     /** Without a request, nothing moves until the brokers have kept their conditions for this long. */
     private static final int STABLE_INTERVAL_COUNT = 3;
@@ -294,7 +295,7 @@ public final class Balancer {
         planOutdated = false;
         nextPeriodicPlanMs = nowMs + getTimeToNextReportMs(nowMs) + config.intervalMs() / REPORT_MARGIN_DIVISOR;
         environment.plannerExecutor().execute(() -> {
-            Plan newPlan = ReassignmentPlanner.createPlan(input, load);
+            Plan newPlan = computePlan(input);
             environment.loop().execute(() -> {
                 planning = false;
                 lastPlanMs = getTimeMs();
@@ -303,6 +304,17 @@ public final class Balancer {
                 }
             });
         });
+    }
+
+    /** Each successor would repeat a failure of the planner, so it must not end the process. */
+    private Plan computePlan(PlanningInput input) {
+        try {
+            return ReassignmentPlanner.createPlan(input, load);
+        } catch (RuntimeException e) {
+            CodeProbes.recordHit("controller.planning_failed");
+            LOG.error("Planning failed at metadata version {}", input.image().version(), e);
+            return FAILED_PLAN;
+        }
     }
 
     private PlanningInput createInput(long nowMs) {
@@ -358,7 +370,7 @@ public final class Balancer {
                     "Planned moves by reason: {}. {}",
                     getStatus().pendingMoveCounts(),
                     Objects.toString(plan.imbalance(), "The brokers are nearly idle"));
-        } else if (input.rebalancing() && !wasMoving) {
+        } else if (input.rebalancing() && !wasMoving && !newPlan.equals(FAILED_PLAN)) {
             requests.completeRebalance();
         }
     }

@@ -8,5 +8,5 @@ import io.runflat.metadata.BalancerMode;
  */
 public record BalancerConfig(BalancerMode mode, int intervalMs, double minBrokerLoad) {
     /** The minimum load is that of about 1,500 small batches, or 10 MB, per second to a broker's leaders. */
-    public static final BalancerConfig DEFAULT = new BalancerConfig(BalancerMode.OFF, 10_000, 0.02);
+    public static final BalancerConfig DEFAULT = new BalancerConfig(BalancerMode.ALL, 10_000, 0.02);
 }
