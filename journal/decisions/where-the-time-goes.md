@@ -85,3 +85,7 @@ In order of the measured effect:
 1. Leaderships must follow what a machine can carry, in steps, instead of all or none.
 2. A replay must yield to a network that the tail already saturates.
 3. Each broker has too much to do: 55 µs of JVM time and 0.44 packets per message, against the relay's 30 µs and 0.23.
+
+## After the first changes
+
+Question for a fifth of the fleet: with 120 clients per broker and machines of unequal speed, what do the yielding replay, the cheaper requests and the balancer gain?
