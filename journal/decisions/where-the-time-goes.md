@@ -89,3 +89,47 @@ In order of the measured effect:
 ## After the first changes
 
 Question for a fifth of the fleet: with 120 clients per broker and machines of unequal speed, what do the yielding replay, the cheaper requests and the balancer gain?
+
+Twelve brokers had 300,000 messages/s from six load machines, whose threads waited for a core about 40% of the time. The relay had a p50 of 9 ms and a p99 of 75. Figures are those of the median load machine.
+
+| One run each, with 18 producers, 54 consumers, stalls and a replay | p50 | p99 | p99 in the replay | Replay, MiB/s per load machine | Shard cores |
+|---|---|---|---|---|---|
+| `51f54824` | 52 | 152 | 170 | 54 to 82 | 0.99 |
+| `06376ecc`, without the balancer | 51 | 189 | 169 | 36 to 71 | 0.94 |
+
+**No gain is shown.** The round trip was 19 ms, below the point at which the replay now yields more.
+
+## What the wait for a core depends on
+
+The shards waited 0.75 cores for 0.9 that they ran, while 1.2 cores were idle. These runs tried to remove either the work or the wait.
+
+| One run each, without a replay | p50 | p99 | Fetches per broker and second | Packets | Shard cores |
+|---|---|---|---|---|---|
+| 18 producers and 54 consumers, first and last | 41; 39 | 268; 90 | 4,800; 5,800 | 13,300; 13,900 | 0.92; 0.95 |
+| Fetches held for 15 ms | 42 | 104 | 2,100 | 11,200 | 0.98 |
+| Shards and the WAL thread at `nice -10` | 42 | 404 | 6,000 | 13,700 | 0.98 |
+| 6 producers and 18 consumers | 29 | 85 | 2,800 | 11,800 | 0.85 |
+
+A broker with half of the client requests still sent 11,800 packets per second. By its sockets' counters, about half of them are replication and a twentieth are probes. So the next run
+[changed the replication's intervals](../../experiments/replication-pacing/README.md), with 12 producers and 36 consumers. Variants alternated every 6 s, three times each. Cells are medians of the seconds' percentiles.
+
+| Variant | p50 | p99 | Packets | Shards run; wait |
+|---|---|---|---|---|
+| Product: three messages per round trip, at most 4 ms apart | 36, 34, 33 | 119, 110, 140 | 13,200 | 0.87; 0.76 |
+| One per round trip, at most 8 ms apart | 35, 32, 33 | 78, 71, 125 | 10,900 | 0.86; 0.74 |
+| The same, and reports 4 ms apart | 33, 35, 35 | 66, 114, 166 | 11,800 | 0.86; 0.74 |
+| Only reports 4 ms apart | 35, 36, 35 | 74, 148, 81 | 13,000 | 0.87; 0.74 |
+| Both shards on one thread | 44, 47, 43 | 156, 207, 176 | 10,300 | 0.75; 0.19 |
+| The same, and 8 ms apart | 40, 41, 40 | 145, 242, 137 | 9,600 | 0.72; 0.19 |
+
+A sixth fewer packets did not move the median, as in [earlier attempts](../latency-budget.md#what-a-redesign-can-gain). But one thread hardly waited, and two waited for each other: samples showed both on the same CPU.
+These guests' kernel is set to pack threads onto few CPUs. The last run pinned threads with `taskset`, and alternated in the same way.
+
+| Shards' CPUs | p50 | p99 | Shards run; wait |
+|---|---|---|---|
+| Any | 35, 32, 32 | 133, 74, 89 | 0.88; 0.76 |
+| Two each | 32, 31, 31 | 115, 65, 116 | 0.94; 0.56 |
+| One each | 28, 29, 30 | 59, 72, 92 | 0.93; 0.52 |
+| One each, and a third for the WAL thread | 30, 29, 30 | 61, 60, 67 | 0.91; 0.54 |
+
+Pinning gains an eighth of the median. It is not in the product: a broker cannot know which CPUs it has to itself, and two brokers on one host would choose the same ones.
