@@ -16,7 +16,8 @@ final class BrokerHistories {
     /** A broker that is connected reports every 200 ms. */
     private static final long REPORT_EXPIRY_MS = 3_000;
 
-    private record Report(List<VersionStamp> stamps, long receiveTimeMs) {}
+    /** {@code firstReceiveTimeNanos} is the arrival of the first consecutive report with these {@code stamps}. */
+    private record Report(List<VersionStamp> stamps, long receiveTimeMs, long firstReceiveTimeNanos) {}
 
     private final Clock clock;
     private final Map<Integer, Report> reportsByBroker = new TreeMap<>();
@@ -54,11 +55,20 @@ final class BrokerHistories {
 
     void addHeartbeat(Heartbeat heartbeat) {
         highestVersion = Math.max(highestVersion, heartbeat.knownVersion());
-        if (heartbeat.history() != null) {
+        Heartbeat.BrokerHistory history = heartbeat.history();
+        if (history != null) {
+            long firstReceiveTimeNanos = clock.getMonotonicNanos() - getAgeNanos(history);
             reportsByBroker.put(
-                    heartbeat.history().brokerId(),
-                    new Report(heartbeat.history().stamps(), clock.getMonotonicMs()));
+                    history.brokerId(), new Report(history.stamps(), clock.getMonotonicMs(), firstReceiveTimeNanos));
         }
+    }
+
+    /** Returns for how long the broker has been reporting the stamps of {@code history}, or 0 if they are new. */
+    long getAgeNanos(Heartbeat.BrokerHistory history) {
+        Report report = reportsByBroker.get(history.brokerId());
+        return report == null || !report.stamps().equals(history.stamps())
+                ? 0
+                : clock.getMonotonicNanos() - report.firstReceiveTimeNanos();
     }
 
     /**

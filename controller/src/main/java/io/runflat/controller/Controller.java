@@ -145,9 +145,24 @@ public final class Controller {
     }
 
     private ControllerStatus respondToHeartbeat(Heartbeat heartbeat) {
-        return handleHeartbeat(heartbeat)
+        return selectResponse(heartbeat, handleHeartbeat(heartbeat))
                 .addClockReading(
                         new ControllerStatus.ClockReading(loop.getClock().getWallClockMs(), heartbeat.sendTimeNanos()));
+    }
+
+    /**
+     * A broker that is ahead of this leader may have followed its successor. It gets {@code leaderStatus}, which makes
+     * a starting broker exit, only once the quorum has confirmed this term after that broker's report.
+     */
+    private ControllerStatus selectResponse(Heartbeat heartbeat, ControllerStatus leaderStatus) {
+        Heartbeat.BrokerHistory history = heartbeat.history();
+        boolean isAhead = leaderStatus.historyRejection() == HistoryRejection.MISSING_ENTRIES
+                || heartbeat.knownVersion() > committed.getVersion();
+        boolean mayBeDeposed = isAhead
+                && history != null
+                && isOfThisFormation(heartbeat)
+                && log.getQuorumAgeNanos(term) > brokerHistories.getAgeNanos(history);
+        return mayBeDeposed ? createStatus(ControllerStatus.Role.STANDBY) : leaderStatus;
     }
 
     private ControllerStatus handleHeartbeat(Heartbeat heartbeat) {
@@ -359,7 +374,8 @@ public final class Controller {
         boolean roleChanged = role != status.role();
         status = createStatus(role);
         if (roleChanged) {
-            heartbeats.broadcastStatus(heartbeat -> status.addHistoryRejection(findHistoryRejection(heartbeat)));
+            heartbeats.broadcastStatus(heartbeat ->
+                    selectResponse(heartbeat, status.addHistoryRejection(findHistoryRejection(heartbeat))));
         }
     }
 

@@ -68,6 +68,28 @@ class DivergedHistoryTest {
         assertThat(cluster.getController(FIRST_CONTROLLER).getStatus().role()).isEqualTo(ControllerStatus.Role.ACTIVE);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void startingBrokerWaitsWhileItReachesOnlyADeposedController(boolean isFencedThere) {
+        if (isFencedThere) {
+            cluster.crashBroker(1);
+        }
+        cluster.log.getMember(FIRST_CONTROLLER).isolate();
+        cluster.electController(SECOND_CONTROLLER);
+        cluster.restartBroker(1);
+        cluster.getBroker(1).process.crash();
+        cluster.controllerProcesses.get(SECOND_CONTROLLER).pause();
+
+        TestBroker broker =
+                cluster.startBroker(1, cluster.getBroker(1).directory.createCopy());
+        cluster.scheduler.runForMs(20_000);
+        assertThat(broker.fatalErrors).isEmpty();
+        assertThat(broker.directory.started).isFalse();
+
+        cluster.controllerProcesses.get(SECOND_CONTROLLER).resume();
+        cluster.waitUntil(broker.serving::isDone, 5_000);
+    }
+
     @Test
     @ExpectedToFail(value = "unwitnessed-version-rejects-broker", withExceptions = AssertionError.class)
     void brokerRejoinsAfterTheLossOfAVersionThatNeverTookEffect() {

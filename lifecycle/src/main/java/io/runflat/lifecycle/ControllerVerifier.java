@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a broker from following metadata that does not describe its data, since it would delete that data as strays.
  */
 final class ControllerVerifier {
-    /** A controller that was just deposed has older metadata too, so that is reported only once it lasts. */
+    /** A deposed controller of release 0.3.0 rejects newer metadata too, so that is reported only once it lasts. */
     private static final long REPORT_INTERVAL_MS = 5_000;
 
     private final BrokerIdentity identity;
