@@ -304,8 +304,8 @@ final class TransactionalProducerClient {
             if (usesV2) {
                 startEpoch(response.producerId(), response.producerEpoch());
             }
-            // An abort also succeeds after the timeout has aborted the transaction and fenced its epoch.
-            if (commits || !mayHaveTimedOut()) {
+            // A V1 abort also succeeds after the timeout has aborted the transaction and fenced its epoch.
+            if (commits || usesV2 || !mayHaveTimedOut()) {
                 earliestStartMs = endRequestMs;
             }
             if (needsNewEpoch) {
