@@ -19,6 +19,15 @@ public final class ConnectionPacer {
     /** Of all shards together, since they may share a thread. Keeps saturated loops from starving new clients. */
     private static final double MIN_BROKER_STARTS_PER_SECOND = 200;
 
+    /**
+     * Starts above the minimum rate, of all shards together. A collection copies all new connections, which no timer
+     * foresees, so more of them per second put its pauses into the p99; see journal/decisions/connection-storms.md.
+     */
+    private static final double EXTRA_BROKER_STARTS_PER_SECOND = 300;
+
+    /** A burst of this size is too short for that. */
+    private static final double MAX_EXTRA_BROKER_START_COUNT = 1_000;
+
     /** Keeps the minimum rate while a cycle of the loop takes up to 80 ms per shard. */
     private static final double MAX_BURST_COUNT = 16;
 
@@ -31,6 +40,7 @@ public final class ConnectionPacer {
     private final EventLoop loop;
     private final SequencedSet<Runnable> startTasks = new LinkedHashSet<>();
     private final TokenBucket starts;
+    private final TokenBucket extraStarts;
     private final double startsPerPunctualTimer;
     private int punctualCount = MIN_PUNCTUAL_COUNT;
     private boolean timerScheduled;
@@ -39,6 +49,10 @@ public final class ConnectionPacer {
         this.loop = loop;
         double minStartsPerSecond = MIN_BROKER_STARTS_PER_SECOND / shardCount;
         this.startsPerPunctualTimer = (MAX_STARTS_PER_SECOND - minStartsPerSecond) * TIMER_DELAY_MS / 1_000;
+        this.extraStarts = new TokenBucket(
+                EXTRA_BROKER_STARTS_PER_SECOND / shardCount,
+                MAX_EXTRA_BROKER_START_COUNT / shardCount,
+                loop.getClock().getMonotonicNanos());
         this.starts = new TokenBucket(
                 minStartsPerSecond, MAX_BURST_COUNT, loop.getClock().getMonotonicNanos());
     }
@@ -68,7 +82,7 @@ public final class ConnectionPacer {
         timerScheduled = false;
         long nowNanos = loop.getClock().getMonotonicNanos();
         punctualCount = nowNanos - dueNanos > MAX_LATENESS_NANOS ? 0 : Math.min(punctualCount + 1, MIN_PUNCTUAL_COUNT);
-        if (punctualCount == MIN_PUNCTUAL_COUNT) {
+        if (punctualCount == MIN_PUNCTUAL_COUNT && extraStarts.tryConsumeTokens(startsPerPunctualTimer, nowNanos)) {
             starts.addTokens(startsPerPunctualTimer, nowNanos);
         }
         startDueConnections();

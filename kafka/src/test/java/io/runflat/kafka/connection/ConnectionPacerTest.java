@@ -17,10 +17,15 @@ class ConnectionPacerTest {
     private final List<Integer> startedIndexes = new ArrayList<>();
 
     @Test
-    void startsAThousandConnectionsPerSecondInOrderOnAnIdleLoop() {
+    void startsABurstAndThenItsShareOf500PerSecondInOrder() {
         scheduleStarts(5_000);
+        scheduler.runForMs(300);
+        assertThat(startedIndexes).hasSizeBetween(290, 330).isSorted();
+
         scheduler.runForMs(1_000);
-        assertThat(startedIndexes).hasSizeBetween(950, 1_050).isSorted();
+        startedIndexes.clear();
+        scheduler.runForMs(1_000);
+        assertThat(startedIndexes).hasSizeBetween(240, 260).isSorted();
     }
 
     @ParameterizedTest
@@ -36,8 +41,8 @@ class ConnectionPacerTest {
         assertThat(startedIndexes).hasSizeBetween(190, 230);
 
         startedIndexes.clear();
-        scheduler.runForMs(1_000);
-        assertThat(startedIndexes).hasSizeBetween(950, 1_050);
+        scheduler.runForMs(300);
+        assertThat(startedIndexes).hasSizeBetween(270, 330);
     }
 
     private void scheduleStarts(int connectionCount) {

@@ -29,7 +29,7 @@ public final class SocketListener implements AutoCloseable {
      * A higher rate lengthens the collector's pauses in a mass reconnect; see journal/scale-limits.md. It does not grow
      * with the loops, which share the heap and may share one thread.
      */
-    private static final int DEFAULT_ACCEPTS_PER_MS = 4;
+    private static final int DEFAULT_ACCEPTS_PER_MS = 2;
 
     private static final Logger LOG = LoggerFactory.getLogger(SocketListener.class);
     private static final long ACCEPT_BACKOFF_MS = 1_000;
