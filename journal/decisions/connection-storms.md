@@ -16,7 +16,7 @@ Young collections came once per second and copied about 8 MB of new connections 
 
 | Cause | Change | Its own effect |
 |---|---|---|
-| Each shard started 1,000 clients per second whatever its load, and shards share a thread | That rate only while the pacer's timer is at most 2 ms late, and otherwise 200 per broker. A listener accepts 4,000 in all | See below |
+| Each shard started 1,000 clients per second whatever its load, and shards share a thread | That rate only while the pacer's timer is at most 2 ms late, and otherwise 200 per broker. A listener accepts 4,000 in all. Both maximums were then lowered | See below |
 | Moving a loop removed its sockets from Netty's map in ascending order, which is quadratic. A quiet half second then moved them back | Descending order, and no merge above 1,000 sockets | Profile samples in moves: 81, then 26 |
 | Each ApiVersions response rebuilt the list of APIs | One shared list | Samples in the handler: 135, then 81 |
 | Each producer had a validation queue per shard | Created on first use | Live heap with 12,000 producers and 2 shards: 77.8, then 73.9 MiB |
@@ -26,15 +26,33 @@ The pacing, with 4 shards on 2 threads, in alternating runs that include the oth
 
 | Load of the machine | Producers | Before: p50; p99 | After: p50; p99 | All connected after, s |
 |---|---|---|---|---|
+| 34 to 40 | 36,000 | 12; 184 and 22; 258 | 12; 118 and 13; 174 | 9 and 10, then 10 and 10 |
 | 50 to 70 | 15,000 | 12; 146 and 7; 103 | 6; 113 and 8; 117 | 8 and 7, then 6 and 6 |
 | 110 to 130, with a first version whose minimum was 125 per shard | 36,000 | 753; 4,877 and 777; 5,159 | 109; 1,522 and 3,049; 9,943 | 20 and 22, then 18 and 25 |
 
-**The pacing's gain is within the noise.** The second row shows that a minimum per shard still saturates a starved broker, so it became one per broker. Only `ConnectionPacerTest` shows the rule by itself.
+The gain is clear only in the first row. The last shows that a minimum per shard still saturates a starved broker, so it became one per broker. 
+A timer cannot foresee a collection, so the maximum rate matters more. With 36,000 producers on three brokers, one figure per run:
+
+| Starts per broker and second | Accepts per second | Load of the machine | p99, ms | All connected after, s |
+|---|---|---|---|---|
+| Up to 4,000 | 4,000 | 37 to 40 | 118, 174 | 10, 10 |
+| 500 | 1,000 | 26 | 27, 27 | 26, 27 |
+| 500 after a burst of 600 | 2,000 | 26 to 29 | 55; 51 with TLS | 23; 28 with TLS |
+| 500 after a burst of 1,000 (chosen) | 2,000 | 35 to 60 | 83, 63; 74 with TLS | 22, 22; 33 with TLS |
+
+Only the second row met the goal, and the machine's load confounds its lead. It was not chosen because a replication connection on a shared listener would wait 4 s behind a full backlog of 4,096, which is its timeout,
+and because a few hundred clients would take a second. The price of the limit: 10,000 clients of one broker need 18 s instead of 6 (derived).
+
 [docs/sizing.md](../../docs/sizing.md#connections) has the larger runs. In that of 144,000, the brokers ran at the minimum rate throughout. The run of 300,000 took 15 GB.
 
 ## Wrong guess
 
 A generator with thousands of connects in progress on one starved thread completes none for seconds, which looked like a slow broker. It now has a limit, of 600 to 1,500 per process in most runs.
+
+## Failover with many partitions
+
+12 brokers with 50,000 partitions on these 6 cores, one run: a broker kill 2.5 s, a rack kill 6.1 s and a full restart 48 s, with 5.2 KiB of heap per replica. The restart took about 270 CPU-seconds, of which the compilers had 129.
+The one quadratic step in its profile, the search for the next catch-up stream, had 4% of a broker's samples and is now a sort per message. That change was not timed alone.
 
 ## What remains
 
