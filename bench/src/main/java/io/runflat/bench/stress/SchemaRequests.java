@@ -80,15 +80,15 @@ record SchemaRequests(int longArrayDepth, int longArrayLength) {
         return switch (type) {
             case Schema schema -> createStruct(schema, depth, index);
             case TaggedFields _ -> new TreeMap<>();
-            default ->
-                createScalar(name, type.toString().replace("COMPACT_", "").replace("NULLABLE_", ""), index);
+            default -> createScalar(name, type, index);
         };
     }
 
-    private static @Nullable Object createScalar(String name, String typeName, int index) {
+    private static @Nullable Object createScalar(String name, Type type, int index) {
+        String typeName = type.toString().replace("COMPACT_", "").replace("NULLABLE_", "");
         return switch (typeName) {
             case "STRING" ->
-                name.equals("transactional_id") || name.equals("cluster_id")
+                type.isNullable() && (name.equals("transactional_id") || name.equals("cluster_id"))
                         ? null
                         : name.equals("member_id") ? "" : NAME_PREFIX + index;
             case "UUID" -> Uuid.ZERO_UUID;
