@@ -55,7 +55,8 @@ class MonitoringIT {
     @BeforeAll
     static void startCluster() throws Exception {
         ClusterOptions options = TestCluster.createOptions(directory, 3, 1)
-                .setProperty(node -> node.isBroker(), "metrics.max.series", "" + MAX_SERIES_COUNT);
+                .setProperty(node -> node.isBroker(), "metrics.max.series", "" + MAX_SERIES_COUNT)
+                .setProperty(node -> node.isBroker(), "remote.storage.url", "file://" + directory.resolve("store"));
         NODES.putAll(MonitoringClient.configureListeners(options, List.of(1, 2, 3, CONTROLLER_ID)));
         cluster = LocalCluster.startCluster(options);
 
