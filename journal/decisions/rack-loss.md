@@ -55,5 +55,8 @@ A tester, which is a model, showed that the choice above holds only for new subs
 A replica is up if it is unfenced, and is an available ISR member or responds on its replication connection. A stream would not do:
 a degraded follower outside the ISR has none. Its unused connection closes after 10 s, so a longer stall rejects writes unless that slot has a substitute. Writes are still acknowledged in one rack until the failure is noticed, as they are while a follower lags.
 
+The first version took an ISR member without lag for up. A tester, which is a model, killed the second rack of idle partitions on real processes:
+8 s later, 12 of 12 acknowledged one more write. A leader that depends on another rack now keeps asking that connection, twice per second.
+
 `RackFailureTest` first expected a smaller ISR, and now expects that the partition lacks writable replicas. `LastRackTest` checks the responses to producers. The simulator
 crashes a second rack, and checks that such a leader appends nothing. The models have no racks, and already let a leader omit any append.

@@ -7,6 +7,8 @@ import io.runflat.metadata.Substitute;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The rack of broker 3 has failed. Its substitute, broker 4, is in the rack of leader 1. Broker 2 is in a second rack.
@@ -71,6 +73,25 @@ class LastRackTest {
         cluster.waitForCatchUp(2);
         cluster.scheduler.runForMs(100);
         cluster.commitValues(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void rejectsTheFirstWriteToAnIdlePartitionWithoutAController(boolean isInIsr, boolean crashes) {
+        if (!isInIsr) {
+            cluster.commitIsr(1, 4);
+        }
+        cluster.scheduler.runForMs(3_000);
+        cluster.commitValues(1);
+        cluster.scheduler.runForMs(3_000);
+        if (crashes) {
+            second.crash();
+        } else {
+            cluster.isolate(2);
+        }
+        cluster.scheduler.runForMs(1_600);
+
+        assertThat(appendValue()).isIn(PartitionError.NOT_ENOUGH_REPLICAS, PartitionError.NOT_LEADER_OR_FOLLOWER);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.runflat.replication.leader;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.metadata.RackRule;
+import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,8 @@ final class RackMonitor {
     /** Since when only followers that have not responded could satisfy the rule. */
     private long waitStartMs = NOT_WAITING;
 
+    private boolean dependsOnOtherRack;
+
     RackMonitor(ReplicaState replica, ReplicaSet replicaSet, ReplicationSenders senders) {
         this.replica = replica;
         this.shard = replica.getShard();
@@ -34,22 +37,24 @@ final class RackMonitor {
     boolean checkRacks() {
         long previousWaitStartMs = waitStartMs;
         waitStartMs = NOT_WAITING;
-        if (replica.getInfo().substitutes().isEmpty()) {
+        dependsOnOtherRack = !replica.getInfo().substitutes().isEmpty() && rejectsWrites(_ -> false);
+        if (!dependsOnOtherRack) {
             return true;
         }
         if (rejectsWrites(follower -> !follower.inIsr || isAvailableMember(follower))) {
             CodeProbes.recordHit("replication.confined_to_one_rack");
             return false;
         }
-        if (!rejectsWrites(RackMonitor::isAvailableMember) || !rejectsWrites(this::isResponsive)) {
+        if (!rejectsWrites(this::isResponsive)) {
             return true;
         }
         waitStartMs = Math.min(previousWaitStartMs, shard.getTimeMs());
         return shard.getTimeMs() - waitStartMs < LagDetector.SUBSCRIPTION_TIMEOUT_MS;
     }
 
+    /** The substitute would commit the first write to an idle partition before any lag shows a failure. */
     boolean needsTick() {
-        return waitStartMs != NOT_WAITING;
+        return dependsOnOtherRack;
     }
 
     private boolean rejectsWrites(Predicate<ReplicaProgress> isReachable) {
@@ -63,9 +68,13 @@ final class RackMonitor {
         return follower.inIsr && follower.lag.getStatus() != LagDetector.Status.UNAVAILABLE;
     }
 
-    /** Asks the connection, since a follower with a degraded disk has no stream outside the ISR. */
+    /**
+     * Asks the connection, since a follower with a degraded disk has no stream outside the ISR, and a member of an idle
+     * partition has no lag.
+     */
     private boolean isResponsive(ReplicaProgress follower) {
-        if (follower.inIsr) {
+        boolean isCatchingUp = follower.connectionKind != null && follower.connectionKind != ConnectionKind.LIVE;
+        if (follower.inIsr && (isCatchingUp || !isAvailableMember(follower))) {
             return isAvailableMember(follower);
         }
         ReplicationSender sender = senders.findLiveSender(follower.brokerId);
