@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the scenarios of journal/ambiguous-batches.md against Runflat or Kafka, and prints what each client reports and what is stored."""
+"""Runs the scenarios of journal/decisions/ambiguous-batches.md against Runflat or Kafka, and prints what each client reports and what is stored."""
 
 import argparse
 import asyncio

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures each stock producer while one of its ten partitions cannot commit. See journal/connection-isolation.md.
+"""Measures each stock producer while one of its ten partitions cannot commit. See journal/decisions/connection-isolation.md.
 
 Needs a cluster of five brokers from `runflat cluster start`. Broker 1 leads all partitions. Only partition 0 has
 replicas on brokers 2 and 3, whose disks stall together.

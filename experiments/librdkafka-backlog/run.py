@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs the fault run's 3-record librdkafka producer against Runflat or Kafka, with the same faults and a slow link.
 
-Builds against any commit. See journal/librdkafka-backlog.md.
+Builds against any commit. See journal/bugs/librdkafka-backlog.md.
 """
 
 import argparse

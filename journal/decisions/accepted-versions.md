@@ -2,7 +2,7 @@
 
 ## A second loss after a high first one
 
-**Problem.** [The setting had a maximum](../bug-highest-loss-version-blocks-second-recovery.md), and versions continue above the setting.
+**Problem.** [The setting had a maximum](../bugs/highest-loss-version-blocks-second-recovery.md), and versions continue above the setting.
 
 **Wrong guess.** The design blamed the producer IDs, which grew by 2^20 per version, and concluded that random IDs need no maximum. But a WAL frame stores 40 bits of version.
 Without a limit, one high value would corrupt every stored stamp.

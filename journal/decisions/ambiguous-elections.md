@@ -4,9 +4,9 @@
 
 | Guess | Shown by |
 |---|---|
-| A failed directory is the one lost disk, so the other disks have lost nothing | Simulator seeds 24225, 36003, 41836, 48094, 101098 and 126999 ([entry](../bug-seed-24225-old-disk-and-failed-directory.md)) |
-| The disks know every broker | [A late broker](../bug-log-search-misses-added-brokers.md) |
-| Of two divergent logs, the higher epoch has the acknowledged records | [One unacknowledged record](../bug-log-search-elects-unacknowledged-record.md) |
+| A failed directory is the one lost disk, so the other disks have lost nothing | Simulator seeds 24225, 36003, 41836, 48094, 101098 and 126999 ([entry](../bugs/seed-24225-old-disk-and-failed-directory.md)) |
+| The disks know every broker | [A late broker](../bugs/log-search-misses-added-brokers.md) |
+| Of two divergent logs, the higher epoch has the acknowledged records | [One unacknowledged record](../bugs/log-search-elects-unacknowledged-record.md) |
 
 In each case two histories give the controller the same replies and need different winners.
 

@@ -36,8 +36,8 @@ These ran on `9fc65c50`, on one 32-core machine.
 
 | Check | Result |
 |---|---|
-| 30 minutes with 6 brokers, 441 faults, Java and librdkafka clients, and a checker that a model wrote | **Failed:** one partition [lost 2,947 records after a clock step](../bug-restart-after-clock-step-deletes-records.md). No other violation. The run was not repeated after the fix |
-| Simulator seeds 1 to 50,000 | **4 failed**, each with [two faulty disks of one partition](../bug-seed-24225-old-disk-and-failed-directory.md) |
+| 30 minutes with 6 brokers, 441 faults, Java and librdkafka clients, and a checker that a model wrote | **Failed:** one partition [lost 2,947 records after a clock step](../bugs/restart-after-clock-step-deletes-records.md). No other violation. The run was not repeated after the fix |
+| Simulator seeds 1 to 50,000 | **4 failed**, each with [two faulty disks of one partition](../bugs/seed-24225-old-disk-and-failed-directory.md) |
 | `bench run --brokers 60 --partitions 600 --rate 1500 --random-faults 1 --duration 240s` | Passed, with 29 faults |
 
 ## The follower reader's stall

@@ -18,9 +18,9 @@ per message, from 40 to 60 s after the start. Only the rows of one group compare
 | | `FreqInlineSize=100`, `MaxInlineLevel=8` | 40.2, 39.6, 39.4 | 12 |
 | 3 | Base | 35.0, 33.0, 33.7 | 21 |
 | | No escape analysis, vectorization or unrolling | 34.5, 33.6, 33.8 | 19 to 21 |
-| | Uncommon traps, which [delay the first fault](../fault-latency.md) | 33.1, 32.5, 32.5 | 20 to 22 |
+| | Uncommon traps, which [delay the first fault](fault-latency.md) | 33.1, 32.5, 32.5 | 20 to 22 |
 | 4 | Base | 32.6, 34.2, 32.9 | 20 to 22 |
-| | No ahead-of-time profiles, which [help a restart](../cold-code.md) | 32.2, 33.5, 31.9 | 14 to 16 |
+| | No ahead-of-time profiles, which [help a restart](cold-code.md) | 32.2, 33.5, 31.9 | 14 to 16 |
 | | No Netty recycler | 32.5, 33.6, 32.7 | 20 to 22 |
 | 5 | Base, 35,000/s of 500 bytes, tmpfs | 35.4, 34.9, 35.7 | 22 |
 | | Followers prefetch the state of a message's partitions | 34.7, 35.7, 35.1 | 21 to 22 |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The [first commit rule](../commit-rule.md) hid a stalled disk, but each commit waited until every ISR member had received the data. A paused
+The [first commit rule](commit-rule.md) hid a stalled disk, but each commit waited until every ISR member had received the data. A paused
 follower delayed its partitions by the pause or by the lag timeout, and without a controller one failed follower stopped reads and writes.
 
 **A commit now needs k durable copies and no other member. That is the default.** It cuts the p99 of a pausing broker's followed partitions from about

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A Fetch that reaches the high watermark tells its client that nothing else is committed, and a [replaced leader](../bug-suspected-4-replaced-leader-fetch.md) must
+A Fetch that reaches the high watermark tells its client that nothing else is committed, and a [replaced leader](../bugs/suspected-4-replaced-leader-fetch.md) must
 not claim that. So 0.3.0 held every tail Fetch for a round trip to the followers, and five classes polled for the proof. Removing the wait alone saved 28 µs per
 message and 1.1 ms at 25,000 messages/s, but restored the bug.
 

@@ -13,7 +13,7 @@ All runs shared one virtual disk, and the machine, with other work. Each row is 
 | 200 | 490 | 18.6; 35.0 during a profile | 0.21, 0.41, 0.44 |
 | 300 | 650 | 29.1 | 0.31, 0.77, 0.61 |
 
-So the brokers can carry about 500 MB/s within the goal, and the disk's delay grows first. The [controller](../background-budget.md) did not get there. A few seconds of disk delay took it from
+So the brokers can carry about 500 MB/s within the goal, and the disk's delay grows first. The [controller](background-budget.md) did not get there. A few seconds of disk delay took it from
 200 to 43 MB/s per broker, and it stayed there for the next 10 s, although the delay was back at its baseline. The plateau of 8 s is meant for a volume's cap, but followed every disk delay,
 and it started from the last of several reductions.
 

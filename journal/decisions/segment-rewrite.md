@@ -1,6 +1,6 @@
 # The scrub rewrites segments without trailers
 
-**Problem.** A misdirected write into a segment of 0.1.0 or 0.2.0 is [served](../bug-foreign-block-in-old-segment.md) if it matches the index. With unlimited retention, that risk never ends.
+**Problem.** A misdirected write into a segment of 0.1.0 or 0.2.0 is [served](../bugs/foreign-block-in-old-segment.md) if it matches the index. With unlimited retention, that risk never ends.
 
 | Option | Result |
 |---|---|

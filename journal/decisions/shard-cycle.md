@@ -3,7 +3,7 @@
 ## Problem
 
 At 25,000 keyed messages/s, three brokers used about 140 µs per message, with 5 system calls and 1.1 context switches. Each shard had its own thread, replication sockets and timers,
-so a request of 11 batches cost wake-ups and packets on every shard that it touched. One shard was [28% cheaper than two](../cpu-per-message.md#fewer-shards), but had no capacity for a burst.
+so a request of 11 batches cost wake-ups and packets on every shard that it touched. One shard was [28% cheaper than two](cpu-per-message.md#fewer-shards), but had no capacity for a burst.
 
 Connections were thought to grow with the square of the shard count. They grew linearly: `PartitionId.getShardIndex` is monotonic in one hash, so brokers with `a` and `b` shards
 have at most `a + b - 1` pairs. Aligning the shards of a partition's replicas would therefore gain nothing.
@@ -43,7 +43,7 @@ without the JIT compilers. Other work shared the machine, and the generator used
 | **Sends at the end of each cycle** | 50 | 8.3 | 8.7 | 21 |
 | The same, and commits 1 ms apart instead of 2 | 51 | 10.9 | 7.9 | 19 |
 
-The send interval no longer saves CPU. It stays for slow followers, because [a fleet is short of packets](../latency-budget.md#what-a-redesign-can-gain); that case was not measured again.
+The send interval no longer saves CPU. It stays for slow followers, because [a fleet is short of packets](latency-budget.md#what-a-redesign-can-gain); that case was not measured again.
 The commit interval trades 2.6 µs and twice the disk operations for 0.8 ms, and is unchanged. The multiplexer was not timed alone.
 
 | Run 3: `linger.ms=0`, 5,000/s, one group | CPU µs | Of the WAL | p50 ms | p99 ms |

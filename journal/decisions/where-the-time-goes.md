@@ -122,7 +122,7 @@ A broker with half of the client requests still sent 11,800 packets per second. 
 | Both shards on one thread | 44, 47, 43 | 156, 207, 176 | 10,300 | 0.75; 0.19 |
 | The same, and 8 ms apart | 40, 41, 40 | 145, 242, 137 | 9,600 | 0.72; 0.19 |
 
-A sixth fewer packets did not move the median, as in [earlier attempts](../latency-budget.md#what-a-redesign-can-gain). But one thread hardly waited, and two waited for each other: samples showed both on the same CPU.
+A sixth fewer packets did not move the median, as in [earlier attempts](latency-budget.md#what-a-redesign-can-gain). But one thread hardly waited, and two waited for each other: samples showed both on the same CPU.
 These guests' kernel is set to pack threads onto few CPUs. The last run pinned threads with `taskset`, and alternated in the same way.
 
 | Shards' CPUs | p50 | p99 | Shards run; wait |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A decision commits on two of three controllers. One of them stops, the other returns on an old disk, and the brokers that applied the decision are down. The quorum continued without it. This was [listed as a protocol limit](../bug-decision-only-on-stopped-nodes.md), because the starting nodes have the same bytes as after the loss of a rack.
+A decision commits on two of three controllers. One of them stops, the other returns on an old disk, and the brokers that applied the decision are down. The quorum continued without it. This was [listed as a protocol limit](../bugs/decision-only-on-stopped-nodes.md), because the starting nodes have the same bytes as after the loss of a rack.
 
 The inputs are indeed equal, so no gate can tell them apart. But the first history can be prevented. The earlier entry rejected that, since no leader could then be elected while half of the brokers are down. It missed that the third controller is a witness too, so the brokers are needed only while a controller is down.
 

@@ -1,4 +1,4 @@
-"""Recognizes one deadlock of librdkafka 2.14 that also occurs with Apache Kafka. See journal/librdkafka-deadlock.md."""
+"""Recognizes one deadlock of librdkafka 2.14 that also occurs with Apache Kafka. See journal/bugs/librdkafka-deadlock.md."""
 
 import re
 import shutil

@@ -43,7 +43,7 @@ CONTINUOUS_RETRIES = {
 DRAIN_TIMEOUT_S = 150
 CONSUMER_DEBUG = {"debug": "broker,cgrp,consumer,fetch,metadata,topic"}
 # With 3 records per batch, the client cannot catch up on the slow link between outages, whatever the broker. Without a
-# limit its backlog reaches the delivery timeout. See journal/librdkafka-backlog.md.
+# limit its backlog reaches the delivery timeout. See journal/bugs/librdkafka-backlog.md.
 CONTINUOUS_MAX_BACKLOG_COUNT = 2000
 
 

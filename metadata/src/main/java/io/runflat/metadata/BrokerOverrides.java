@@ -78,7 +78,8 @@ public record BrokerOverrides(
 
     /**
      * Restores the coordinators of a partition with a lost range. Off by default, because their groups may then get
-     * outdated offsets or none; set it when a coordinator's log message asks for it. See journal/scrub-and-repair.md.
+     * outdated offsets or none; set it when a coordinator's log message asks for it. See
+     * journal/decisions/scrub-and-repair.md.
      */
     public boolean skipsLostOffsetsRanges() {
         return Boolean.parseBoolean(findValue(CLUSTER_DEFAULT, BrokerSetting.OFFSETS_SKIP_LOST_RANGES));

@@ -13,7 +13,10 @@ import java.util.Random;
 
 /** Evens out the brokers' replica counts, and then their preferred leaders. */
 final class CountPlanner {
-    /** A count within this fraction of the mean is balanced. journal/rebalancing.md has the effect on movement. */
+    /**
+     * A count within this fraction of the mean is balanced. journal/decisions/rebalancing.md has the effect on
+     * movement.
+     */
     private static final double TOLERANCE = 0.05;
     /** Without a request, only a broker below this fraction of the mean starts moves. */
     static final double UNDERFILLED_RATIO = 0.8;

@@ -12,7 +12,7 @@ import org.apache.ratis.server.RaftServerConfigKeys.Write;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
-/** The Ratis configuration. journal/consensus-library.md has the measurements behind it. */
+/** The Ratis configuration. journal/decisions/consensus-library.md has the measurements behind it. */
 final class RatisSettings {
     /** Releases up to 0.3.0 wrote entries of this size without {@link EntryFragments}. */
     static final int MAX_ENTRY_BYTES = 32 << 20;

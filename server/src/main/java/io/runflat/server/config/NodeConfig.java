@@ -293,7 +293,7 @@ public final class NodeConfig {
         values.deriveDefault(RemoteStoreSettings.MEMORY_BYTES, 2 * queueBytes);
         // The disk threads and the kernel's network processing need half of the cores. But one shard on two cores has
         // no
-        // capacity for a burst; see journal/latency-budget.md.
+        // capacity for a burst; see journal/decisions/latency-budget.md.
         int coreCount = machine.coreCount();
         values.deriveDefault(
                 Settings.SHARD_COUNT,

@@ -13,7 +13,7 @@ import java.util.List;
  * <p>The one signal is the delay of live traffic. Its excess over a target accumulates, so a volume that pauses at its
  * cap and a core that is a little too busy both cause a reduction. The limit then follows a cubic curve, as in TCP
  * CUBIC: it returns quickly to just below the rate that was too high, and probes beyond it slowly. See
- * journal/background-budget.md.
+ * journal/decisions/background-budget.md.
  */
 final class CongestionController {
     static final double MIN_RATE = 8e6;

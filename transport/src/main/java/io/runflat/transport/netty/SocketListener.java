@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class SocketListener implements AutoCloseable {
     /**
-     * A higher rate lengthens the collector's pauses in a mass reconnect; see journal/scale-limits.md. It does not grow
-     * with the loops, which share the heap and may share one thread.
+     * A higher rate lengthens the collector's pauses in a mass reconnect; see journal/decisions/scale-limits.md. It
+     * does not grow with the loops, which share the heap and may share one thread.
      */
     private static final int DEFAULT_ACCEPTS_PER_MS = 2;
 

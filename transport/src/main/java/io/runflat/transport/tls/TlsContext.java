@@ -98,7 +98,7 @@ public final class TlsContext {
         }
     }
 
-    /** BoringSSL where its native library loads; journal/tls.md has the comparison. */
+    /** BoringSSL where its native library loads; journal/decisions/tls.md has the comparison. */
     public static SslProvider getProvider() {
         return OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
     }

@@ -7,7 +7,7 @@ import java.lang.management.ManagementFactory;
 
 /**
  * Keeps ZGC from growing the heap toward a quarter of the machine during the measurement, because page faults on new
- * heap memory delay every client thread. See journal/history-checker.md.
+ * heap memory delay every client thread. See journal/decisions/history-checker.md.
  */
 public final class GeneratorHeap {
     private static final String OPTION = "SoftMaxHeapSize";
