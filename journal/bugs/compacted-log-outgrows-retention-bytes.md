@@ -4,7 +4,7 @@ A known issue: a topic that was written faster than it was compacted exceeded `r
 
 **Cause.** Only compacted bytes count for the limit. A pass waited for the background budget, rewrote ranges that retention would then delete, and could not write to a full directory.
 
-**Fix.** See [size retention](../../docs/compaction.md#size-retention). Counting uncompacted bytes was rejected, because it [deletes latest values](cleanup-1-restart-deletes-compacted-keys.md).
+**Fix.** See [size retention](../../docs/concepts/compaction.md#size-retention). Counting uncompacted bytes was rejected, because it [deletes latest values](cleanup-1-restart-deletes-compacted-keys.md).
 
 One run each with three brokers and an unpaced producer on three cores, volumes of 500 MiB, `retention.bytes` of 8 MiB and `segment.bytes` of 2 MiB, for 25 s:
 

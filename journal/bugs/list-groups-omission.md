@@ -9,7 +9,7 @@
 A second tester dropped the packets between the successor and the controller for 0.7 s and killed the coordinator. The successor's outdated image hid the gap.
 
 **Fix.** A broker queries the coordinator of every partition before it answers, which also exposes an outdated image. `ListingCoverage`
-[selects the partitions](../../docs/consumer-groups.md#listing-groups) whose groups the response includes. The selection follows the clients' sources:
+[selects the partitions](../../docs/concepts/consumer-groups.md#listing-groups) whose groups the response includes. The selection follows the clients' sources:
 
 | Client | A group in two responses |
 |---|---|

@@ -8,7 +8,7 @@ broker 2 reported its directory as failed after an I/O error. The recovery elect
 **Cause.** A failed directory counts as the one lost disk, so the election does not wait for it. The simulator treats I/O errors as harmless, and can combine them with an undetected loss.
 
 **Why it stays.** The controller gets the same kind of answers when a power loss destroys one disk and the other two are intact, and must elect a leader then (D4). The
-durability conditions of `docs/guarantees.md` now name the failed directory, as `docs/controller.md` did.
+durability conditions of `docs/concepts/guarantees.md` now name the failed directory, as `docs/internals/controller.md` did.
 
 **Test.** `RecoveryElectionTest.electsTheOnlyCopyAfterItsDirectoryRecovers` is expected to fail. The simulator is unchanged. Excluding the combination would also remove the many runs in which it is harmless.
 

@@ -18,7 +18,7 @@ with three choices of the interval's start. With the fourth, a restart still los
 The other `newLeaderApplies...` tests cover replays and copies. The two `replayedRecords...` tests and `repeatedReplaysWithinTheMinimumLagDoNotSuspendSizeRetention` check that retention continues.
 `replayedRecordsDoNotDelaySizeRetention` replaces a test that required the wait. It expects the same log start 100 s earlier.
 The simulator sets no minimum lag. With a temporary lag of up to 3 s, 31 of 1,200 seeds failed in `DeletionChecker`, which does not model
-[the rule](../../docs/storage.md#retention) that the current leader's uncompacted bytes within the lag count. With that rule disabled, all 1,200 passed.
+[the rule](../../docs/internals/storage.md#retention) that the current leader's uncompacted bytes within the lag count. With that rule disabled, all 1,200 passed.
 
 **Cost.** With a minimum lag and recent writes, each election or change of settings reads a log above its limit up to three times, under the background budget. Live records within the lag count in that measurement,
 so it can delete segments that the previous leader would have kept until those records were compacted.

@@ -3,7 +3,7 @@
 **Found by** CI, on `99aee9c3`. `StressIT` failed once in seven runs with "The brokers did not write 1050 segments". The directories had 1,049: one segment held offsets 2 and 3.
 
 **Cause.** The load's set-up was wrong. It sent all batches at once to a topic with `segment.bytes=1024`, and expected one segment for each.
-Since [`ca485e8e`](limits-10-small-segments-degrade-all-disks.md), a segment may hold a sixteenth of its log's unflushed bytes, as [Storage](../../docs/storage.md#retention) states.
+Since [`ca485e8e`](limits-10-small-segments-degrade-all-disks.md), a segment may hold a sixteenth of its log's unflushed bytes, as [Storage](../../docs/internals/storage.md#retention) states.
 Two equal batches therefore share a segment once 32 are unflushed. The test sends 35 per partition, so up to 33 were unflushed at offset 2.
 At the default scale, with 700 per partition, `runflat bench stress delete-segments` failed in its only run, with 5,829 segment files instead of 21,000.
 

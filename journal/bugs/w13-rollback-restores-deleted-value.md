@@ -1,6 +1,6 @@
 # A disk rollback restored a value whose tombstone a follower had removed
 
-A known issue: after a rollback that is [not recognized](../../docs/controller.md#old-disks), a replica served a deleted value until its next pass. It was not run on real processes.
+A known issue: after a rollback that is [not recognized](../../docs/internals/controller.md#old-disks), a replica served a deleted value until its next pass. It was not run on real processes.
 
 **Cause.** A replica allowed its peers to purge a tombstone while a rollback could still undo its own pass unnoticed.
 

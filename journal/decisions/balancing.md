@@ -18,7 +18,7 @@ it found paused copies by polling, and three of its failures to redirect them we
 | A change of directory | Two reassignments | A local copy: a second log per replica, with its own recovery and an exchange that the leader does not see |
 | Shard's fair share | The mean of its index, if higher | The mean of all shards. A partition has the same index on all brokers, so no move changes an index's total |
 
-The cost constants are estimates from the CPU figures in `docs/performance.md`; they were not fitted. Ring positions are still derived from the IDs.
+The cost constants are estimates from the CPU figures in `docs/reference/performance.md`; they were not fitted. Ring positions are still derived from the IDs.
 
 ## Load in a model
 

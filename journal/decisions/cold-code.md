@@ -3,7 +3,7 @@
 ## Problem
 
 A cluster's first handover and a restarted broker's first seconds missed the 50 ms limit; see [Latency during faults](fault-latency.md).
-Nodes now start from the JVM's [ahead-of-time cache](../../docs/configuration.md#ahead-of-time-cache). **That shortens the start and the
+Nodes now start from the JVM's [ahead-of-time cache](../../docs/reference/configuration.md#ahead-of-time-cache). **That shortens the start and the
 handover, but neither meets the limit**; the [figures at full load](substitute-latency.md) show what remains.
 
 ## Measurements

@@ -64,5 +64,5 @@ An old disk served no client before its repair, but it answered other replicas' 
 deleted value from it, unless they had learned of a purge already. It is now asked only for offsets that every admitted replica lacks. Never asking it was rejected:
 it may hold the last copy.
 
-A rollback that is [not recognized](../../docs/controller.md#old-disks) spans at most 3 s while the controllers are up. It can restore a value whose
+A rollback that is [not recognized](../../docs/internals/controller.md#old-disks) spans at most 3 s while the controllers are up. It can restore a value whose
 tombstone a follower has purged only if `delete.retention.ms` is shorter than the rollback. No broker can tell such a disk from a current one.

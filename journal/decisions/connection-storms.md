@@ -43,7 +43,7 @@ A timer cannot foresee a collection, so the maximum rate matters more. With 36,0
 Only the second row met the goal, and the machine's load confounds its lead. It was not chosen because a replication connection on a shared listener would wait 4 s behind a full backlog of 4,096, which is its timeout,
 and because a few hundred clients would take a second. The price of the limit: 10,000 clients of one broker need 18 s instead of 6 (derived).
 
-[docs/sizing.md](../../docs/sizing.md#connections) has the larger runs. In that of 144,000, the brokers ran at the minimum rate throughout. The run of 300,000 took 15 GB.
+[docs/operations/sizing.md](../../docs/operations/sizing.md#connections) has the larger runs. In that of 144,000, the brokers ran at the minimum rate throughout. The run of 300,000 took 15 GB.
 
 ## Wrong guess
 

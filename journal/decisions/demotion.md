@@ -8,7 +8,7 @@ Quorum commit removes the reason for most of it. A slow follower delays no commi
 
 ## Rule
 
-[Broker health](../../docs/broker-health.md#a-slow-broker) has it. The starting point was: a share of 5% of 10 s above 25 ms, one token per ten brokers, receivers below 125% of their preferred leader count and 70% event loop load, and 60 s to recover.
+[Broker health](../../docs/internals/broker-health.md#a-slow-broker) has it. The starting point was: a share of 5% of 10 s above 25 ms, one token per ten brokers, receivers below 125% of their preferred leader count and 70% event loop load, and 60 s to recover.
 
 | Starting point | Built | Reason |
 |---|---|---|

@@ -192,7 +192,7 @@ times, and discarded no log.
 link, it drained its busiest partition more slowly than the outages filled it. Its delay rose from about 60 s in minute 14 to the
 delivery timeout of 300 s in minute 29. A producer with the default batch size and a higher rate on that partition stayed within 38 s. The
 client's log attributes all 257 epoch bumps to timed-out messages, and has no sequence error. This is the
-[documented condition](../../docs/guarantees.md#conditions), but a backlog reached it although no single outage came near the timeout.
+[documented condition](../../docs/concepts/guarantees.md#conditions), but a backlog reached it although no single outage came near the timeout.
 The workload was not changed, and the pass was not repeated.
 
 **Two new groups had no assignment after 120 s.** One had joined within a second of a power loss. In a separate test, 217 new Java
@@ -310,7 +310,7 @@ for an ID that it has not deleted. Another model reviewed that as equally strict
 
 - Stalls, I/O errors and some full disks were injected in the process. Power loss tore no 4 KiB block and kept direct writes.
 - Permanent substitutes, which start after 30 minutes; several wrong clocks at once; upgrades; WAL and checkpoint corruption; forced elections.
-- `compact,delete`, and the [remaining case](../../docs/compaction.md#tombstones) in which a consumer misses a tombstone after an old disk. No run showed it.
+- `compact,delete`, and the [remaining case](../../docs/concepts/compaction.md#tombstones) in which a consumer misses a tombstone after an old disk. No run showed it.
 - Latency, TLS, several data directories, other clients, and rates above about 12,000 messages/s.
 
 ## Fourth independent check

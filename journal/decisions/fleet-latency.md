@@ -3,7 +3,7 @@
 ## Problem
 
 At 300,000 keyed messages/s, p99 was about 150 ms once [placement](placement.md) was fixed. A bare relay on the same machines
-has 28 ms, and the producers linger for 10 ms. The set-up is in [docs/fleet.md](../../docs/fleet.md).
+has 28 ms, and the producers linger for 10 ms. The set-up is in [docs/reference/fleet.md](../../docs/reference/fleet.md).
 
 A broker used 1.4 of its 2 cores, 0.6 of them in the JVM, and the hypervisor withheld another 0.25. One broker, sampled while the
 JVMs were still compiling, had event loop delays of 8 to 10 ms, TCP round trips of 12 to 23 ms against a minimum of 1 to 4 ms,
@@ -144,7 +144,7 @@ went first at each rate. It used 9 to 14% less CPU and had no better p99.
 
 ## After the WAL's rate limit was fixed
 
-The regression at 1.5 M messages/s and the disks that "stalled by themselves" were [the WAL's rate limit](wal-rate-limit.md). [Sixty brokers](../../docs/fleet.md) has the repeated runs. No commit was limited
+The regression at 1.5 M messages/s and the disks that "stalled by themselves" were [the WAL's rate limit](wal-rate-limit.md). [Sixty brokers](../../docs/reference/fleet.md) has the repeated runs. No commit was limited
 in the 5-minute run, and no disk was degraded in it. The two builds took turns in going first. Stalls after a kill are now hidden at 750,000 messages/s.
 
 - **The 332 unnamed violations have a counterpart with a name.** The slowest load machine again fell behind retention, and now reported `EXPIRED_UNREAD`: its groups expected offsets below the log start.

@@ -1,7 +1,7 @@
 # Measurements of 0.4.0
 
 [Quorum commit](quorum-commit.md), [rack loss](rack-loss.md) and the [shard cycle](shard-cycle.md) were measured on a shared machine. These runs repeat their targets on a 32-core virtual machine that ran
-nothing else. [docs/performance.md](../../docs/performance.md) has the commands and the main tables. Latencies are end to end, in ms, and cells list the runs in order.
+nothing else. [docs/reference/performance.md](../../docs/reference/performance.md) has the commands and the main tables. Latencies are end to end, in ms, and cells list the runs in order.
 
 ## Targets
 

@@ -27,7 +27,7 @@ bin/runflat bench run --brokers 6 --broker-cores 1 --controllers 1 --cpus 22-31 
 ```
 
 The rules alternated. Other work shared the disk and the caches, and the generator's threads waited for a CPU a quarter of the time. No run had a violation.
-The second pair has the [demotion rule](../../docs/broker-health.md) that leaves a slow broker in its ISRs. Cells give the end-to-end p99 in ms of the first and the second pair.
+The second pair has the [demotion rule](../../docs/internals/broker-health.md) that leaves a slow broker in its ISRs. Cells give the end-to-end p99 in ms of the first and the second pair.
 
 | Fault | Partitions | `quorum` | `all` |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # Elections under quorum commit
 
 Once a commit waits for only k ISR members, a member can lack committed records, so the controller can no longer elect any of them. It fences the leader, asks the
-replicas for their positions, and elects one that enough voters support. [docs/controller.md](../../docs/controller.md#commit-rule) has the rules.
+replicas for their positions, and elects one that enough voters support. [docs/internals/controller.md](../../docs/internals/controller.md#commit-rule) has the rules.
 
 ## The rule is a state of each partition
 

@@ -5,7 +5,7 @@ together with the active controller cost about 2 s.
 
 ## Substitutes in the surviving racks
 
-[docs/substitutes.md](../../docs/substitutes.md#a-rack-that-fails) has the rules.
+[docs/internals/substitutes.md](../../docs/internals/substitutes.md#a-rack-that-fails) has the rules.
 
 | Question | Options | Choice |
 |---|---|---|

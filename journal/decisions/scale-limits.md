@@ -1,6 +1,6 @@
 # What grew too fast: partitions, connections and groups
 
-The set-up and the current figures are in `docs/sizing.md`. Single runs on virtual machines, unless a count is given.
+The set-up and the current figures are in `docs/operations/sizing.md`. Single runs on virtual machines, unless a count is given.
 
 ## 6,000 busy partitions per broker
 

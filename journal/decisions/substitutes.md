@@ -2,7 +2,7 @@
 
 With one peer down, a 2 s disk stall gave a p99 of 2,000 ms instead of 25 ms, because both remaining disks were needed for
 every commit. That lasted for each restart and for the days of a rebuild. The safety rules and their counterexamples are in
-[docs/substitutes.md](../../docs/substitutes.md); this entry is about the controller's design.
+[docs/internals/substitutes.md](../../docs/internals/substitutes.md); this entry is about the controller's design.
 
 ## Slots or a reassignment
 
@@ -71,7 +71,7 @@ Both alternatives add 50% to the writes of brokers that have just taken 50% more
 
 The four neighbors that hold the temporary substitutes would each have to copy 4.75 TB of a 19 TB broker: 8.8 hours at
 150 MB/s. Spread over the 19 other brokers of the rack it is 1 TB each, or 1.9 hours. The six peers that have the data then
-set the pace: 3.2 TB each, or 5.9 hours at 150 MB/s. Those rates were assumed. [Measured ones](../../docs/substitutes.md#time-to-replace-a-broker) are half as high under load,
+set the pace: 3.2 TB each, or 5.9 hours at 150 MB/s. Those rates were assumed. [Measured ones](../../docs/internals/substitutes.md#time-to-replace-a-broker) are half as high under load,
 and give 11 to 15 hours. No scheduling can help, since each byte must be read from one of the six peers.
 
 If the lost broker returns empty, giving it its slots back would restart the copy on one broker, which takes 35 hours at that

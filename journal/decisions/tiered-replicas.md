@@ -34,7 +34,7 @@ A replica must count offsets that only the store has as a copy, through crashes,
 | 1536 | A consumer waited for a leader with a stalled disk, whose peers had evicted the offset | Such a leader also reads the store |
 | 1059, forced | The checker's own: it visited objects by end offset, and missed one of a new history | It visits them by base offset |
 | 3240 | The checker's own: it did not know a log start that only the metadata had | It now checks those too |
-| 3154, forced | Not tiering: a replaced ISR that was cut off served records that the forced leader had deleted. That is a [stated limit](../../docs/guarantees.md#protocol-limits), which the check does not exempt | None |
+| 3154, forced | Not tiering: a replaced ISR that was cut off served records that the forced leader had deleted. That is a [stated limit](../../docs/concepts/guarantees.md#protocol-limits), which the check does not exempt | None |
 
 Each of the 16 `tier-*` mutations of these classes fails a test. Twelve also ran on 25 seeds, which noticed six: the others need a rare order of events, or meet a second check.
 

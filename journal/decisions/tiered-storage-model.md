@@ -100,14 +100,14 @@ The sequences follow the traces that `pan -i` has shortened, in which the first 
 ## A limit that remains
 
 A replica rolls back after a forced election, the leader collects the discarded objects, and that replica's old disk is restored. It then lacks the discarded records that it had evicted.
-If a second forced election chooses it, they must become a [lost range](../../docs/corruption.md#lost-ranges), and must not raise the log start.
+If a second forced election chooses it, they must become a [lost range](../../docs/operations/corruption.md#lost-ranges), and must not raise the log start.
 The Copy assertion exempts the records that only the old disk has, and `NO_OLD_DISK_EXEMPTION` shows the sequence. Likewise, a quarantined log's head is readable only until the log start passes its objects.
 
 ## Not modelled
 
 | Subject | What the implementation needs, by reading |
 |---|---|
-| Unsynced appends, and the [WAL bypass](../../docs/slow-disks.md#wal-bypass) | Only a head can be unsynced here. A leader can upload batches that its own disk lacks, so the head's WAL entry must follow theirs, or the bypass's skip. Otherwise a restart yields the state of `NO_HEAD_END_CHECK` |
+| Unsynced appends, and the [WAL bypass](../../docs/concepts/slow-disks.md#wal-bypass) | Only a head can be unsynced here. A leader can upload batches that its own disk lacks, so the head's WAL entry must follow theirs, or the bypass's skip. Otherwise a restart yields the state of `NO_HEAD_END_CHECK` |
 | The ISR, reassignments and substitutes | Any replica with all commits can be elected here, and k is the replica count less one. "Every replica" must include substitutes and the targets of a reassignment |
 | Positions and forks | Histories are sets of records. `DeletedPrefixes` needs a test against them for keys, and so does a fork that is missing |
 | Lost metadata, restore from the bucket, cloned clusters, a wrong bucket | Lost metadata can forget a stored log start and reuse epochs, so the collection rules do not cover it. Extend the model before collection may continue after an accepted loss. A restore needs the log start in the bucket, which the `start/` markers provided |
@@ -119,6 +119,6 @@ The Copy assertion exempts the records that only the old disk has, and `NO_OLD_D
 
 ## Wrong guesses
 
-- The first model let an ordinary election choose any replica after a forced one, and lost a record with three leaders, without any upload. The controller [does not](../../docs/controller.md#recovery-election): no other replica is intact until it has rejoined the ISR.
+- The first model let an ordinary election choose any replica after a forced one, and lost a record with three leaders, without any upload. The controller [does not](../../docs/internals/controller.md#recovery-election): no other replica is intact until it has rejoined the ISR.
 - `NO_METADATA_START` first failed by the Garbage assertion, which proved nothing about a loss. That check and `NO_TOPIC_TOMBSTONE` now omit that assertion.
 - A forced election with an old or empty disk and two objects did not finish within 34 million states and 3.8 GB. The checks have an old disk with either two objects or a forced election.

@@ -1,6 +1,6 @@
 # Tiered storage: objects, readers and collection
 
-The store's side of [the model's protocol](tiered-storage-model.md). [The manual](../../docs/tiered-storage.md) has the figures.
+The store's side of [the model's protocol](tiered-storage-model.md). [The manual](../../docs/concepts/tiered-storage.md) has the figures.
 
 ## Problem
 

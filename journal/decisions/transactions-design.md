@@ -64,7 +64,7 @@ A timeout uses the higher of two lower bounds of the age: the monotonic time sin
 
 ## Measurements
 
-[Performance](../../docs/performance.md#transactions) has the runs. Everything shared three cores, at a load average of 110 to 130 on 32 cores, so the times are far above those of a quiet machine. The warm-up of 3,500 transactions may favor Runflat.
+[Performance](../../docs/reference/performance.md#transactions) has the runs. Everything shared three cores, at a load average of 110 to 130 on 32 cores, so the times are far above those of a quiet machine. The warm-up of 3,500 transactions may favor Runflat.
 
 | Target | Result, by the medians |
 |---|---|

@@ -4,7 +4,7 @@
 reserve, and after 15 s the leader moved anyway, which could reorder. Timestamp lookups and retries waited for the disk throughout.
 
 **Rule.** A leader without memory stops writing its WAL, so its durable offset stays. Both commit rules then put every later batch on k followers, with no new
-condition, and the leader may drop it. [The manual](../../docs/slow-disks.md) has the steps. The WAL later gets an ordinary skip, so no format changed.
+condition, and the leader may drop it. [The manual](../../docs/concepts/slow-disks.md) has the steps. The WAL later gets an ordinary skip, so no format changed.
 
 ## Options
 

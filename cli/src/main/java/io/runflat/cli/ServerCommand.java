@@ -35,7 +35,9 @@ final class ServerCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec;
 
-    @Parameters(paramLabel = "FILE.properties", description = "The node's settings; see docs/configuration.md.")
+    @Parameters(
+            paramLabel = "FILE.properties",
+            description = "The node's settings; see docs/reference/configuration.md.")
     Path configFile;
 
     @Option(names = "--check", description = "Validate the file, print the node's addresses and directories, and exit.")

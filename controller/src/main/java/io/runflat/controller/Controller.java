@@ -311,7 +311,7 @@ public final class Controller {
         } else if (stopReason != null && !outdated) {
             CodeProbes.recordHit("controller.outdated_leader");
             LOG.warn(
-                    "Controller {} stops deciding in term {}: {} with entries that this controller lacks at version {}. If no other controller takes over, the quorum has lost entries; see docs/controller-quorum.md",
+                    "Controller {} stops deciding in term {}: {} with entries that this controller lacks at version {}. If no other controller takes over, the quorum has lost entries; see docs/operations/controller-quorum.md",
                     config.nodeId(),
                     term,
                     stopReason,

@@ -85,7 +85,7 @@ final class WitnessTracker {
         if (oldest != null && nowMs - Math.max(oldest.timeMs(), warningTimeMs) >= WARNING_INTERVAL_MS) {
             warningTimeMs = nowMs;
             LOG.warn(
-                    "Metadata version {} has not taken effect for {} ms: it waits for one more controller, or for the disks of half of the registered brokers. Start them; see docs/controller-quorum.md",
+                    "Metadata version {} has not taken effect for {} ms: it waits for one more controller, or for the disks of half of the registered brokers. Start them; see docs/operations/controller-quorum.md",
                     oldest.version(),
                     nowMs - oldest.timeMs());
         }

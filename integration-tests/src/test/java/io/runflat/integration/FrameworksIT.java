@@ -128,7 +128,7 @@ class FrameworksIT {
         }
     }
 
-    /** Follows docs/migration.md. */
+    /** Follows docs/operations/migration.md. */
     @Test
     @Execution(ExecutionMode.CONCURRENT)
     void mirrorMakerMovesTopicsAndAGroupFromKafka() throws Exception {
@@ -254,7 +254,7 @@ class FrameworksIT {
     }
 
     private static void resetOffsetsAsDocumented(List<String> topics) throws IOException {
-        String command = Files.readAllLines(Path.of("../docs/migration.md")).stream()
+        String command = Files.readAllLines(Path.of("../docs/operations/migration.md")).stream()
                 .map(String::strip)
                 .filter(line -> line.startsWith("kafka-consumer-groups.sh ") && line.contains("--reset-offsets"))
                 .findFirst()
@@ -268,7 +268,7 @@ class FrameworksIT {
     }
 
     private static Path writeMirrorMakerSettings(LocalCluster kafka) throws IOException {
-        String page = Files.readString(Path.of("../docs/migration.md"));
+        String page = Files.readString(Path.of("../docs/operations/migration.md"));
         int startIndex = page.indexOf("clusters = ");
         return Files.writeString(
                 directory.resolve("mm2.properties"),

@@ -22,7 +22,7 @@ final class InstalledClients {
         if (isInstalled) {
             return;
         }
-        String reason = "the client " + client + " is not installed; see docs/compatibility.md";
+        String reason = "the client " + client + " is not installed; see docs/reference/compatibility.md";
         assertThat(Boolean.getBoolean(REQUIRE_PROPERTY)).withFailMessage(reason).isFalse();
         // Maven prints only a count of skipped tests, and redirects System.err to a file.
         new PrintStream(new FileOutputStream(FileDescriptor.err)).println("Skipping a test: " + reason);

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows "Accept a loss of metadata" in docs/controller-quorum.md. */
+/** Follows "Accept a loss of metadata" in docs/operations/controller-quorum.md. */
 @Timeout(300)
 class MetadataLossIT {
     private static final int SURVIVOR_ID = 1003;

@@ -18,8 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Runs the commands of docs/security.md with the files of deploy, as shipped in the archive, on one controller and one
- * broker.
+ * Runs the commands of docs/operations/security.md with the files of deploy, as shipped in the archive, on one
+ * controller and one broker.
  */
 class SecurityPageIT {
     private static final Map<String, Class<?>> KAFKA_SCRIPTS = Map.of(
@@ -40,7 +40,7 @@ class SecurityPageIT {
         InstalledClients.requireClient(ExternalClient.KCAT);
         runCommand(directory, "tar", "--strip-components=1", "-xzf", System.getProperty("runflat.archive"));
         List<String> scripts = Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL)
-                .matcher(Files.readString(directory.resolve("docs/security.md")))
+                .matcher(Files.readString(directory.resolve("docs/operations/security.md")))
                 .results()
                 .map(block -> localizeText(block.group(1)))
                 .toList();

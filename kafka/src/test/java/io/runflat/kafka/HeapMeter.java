@@ -7,7 +7,7 @@ import java.util.EnumSet;
 
 /** Measures the live heap that a broker's pools do not account for. */
 record HeapMeter(ClientMemory memory) {
-    /** What docs/limits.md allows a connection to hold outside the pools. */
+    /** What docs/reference/limits.md allows a connection to hold outside the pools. */
     static final long BYTES_PER_CONNECTION = 16 * 1024;
 
     long measureUnchargedGrowth(Runnable load) {

@@ -103,11 +103,12 @@ final class ControllerVerifier {
         if (status.historyRejection() == ControllerStatus.HistoryRejection.UNVERIFIABLE) {
             return "log.dirs were written at a metadata version that is too many terms old for it to verify. If no"
                     + " controller was restored from an old disk since then, start this broker with"
-                    + " accepted.unverified.metadata.version=" + getKnownVersion() + ". See docs/controller-quorum.md";
+                    + " accepted.unverified.metadata.version=" + getKnownVersion()
+                    + ". See docs/operations/controller-quorum.md";
         }
         return "it has metadata version " + status.metadataVersion() + ", but log.dirs were written at version "
                 + getKnownVersion()
-                + ", with entries that it lacks; the controllers may have been restored from old disks. See docs/controller-quorum.md";
+                + ", with entries that it lacks; the controllers may have been restored from old disks. See docs/operations/controller-quorum.md";
     }
 
     private @Nullable String findMismatch(ControllerStatus status) {

@@ -1,4 +1,4 @@
-/** Runs a cluster of the production classes under faults, from one seed. See docs/simulation.md. */
+/** Runs a cluster of the production classes under faults, from one seed. See docs/development/simulation.md. */
 @NullMarked
 package io.runflat.simulator;
 

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 /**
  * Measures one data directory on a real disk, with one shard and the defaults for 4 GiB of memory. {@code write
  * DIRECTORY} applies open-loop load and halts like a killed process; {@code read DIRECTORY} then recovers and replays.
- * The system properties below set the load. docs/benchmarking.md has the commands.
+ * The system properties below set the load. docs/development/benchmarking.md has the commands.
  */
 final class StorageBenchmark {
     private static final int LOG_COUNT = Integer.getInteger("logCount", 300);

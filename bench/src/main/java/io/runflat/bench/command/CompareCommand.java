@@ -35,7 +35,7 @@ final class CompareCommand extends ConsoleCommand {
             split = ",",
             defaultValue = "healthy",
             description = {
-                "Scenarios of docs/benchmarking.md, such as stall, throttle, kill or replay (default: ${DEFAULT-VALUE}).",
+                "Scenarios of docs/development/benchmarking.md, such as stall, throttle, kill or replay (default: ${DEFAULT-VALUE}).",
                 "Names joined by + follow each other in one run; single-faults is the sequence of all single faults."
             })
     List<String> scenarioNames;

@@ -13,7 +13,7 @@ public final class OperationOptions {
             names = "--operations",
             paramLabel = "NAME",
             split = ",",
-            description = "Operations of docs/benchmarking.md (default: all whose client is installed).")
+            description = "Operations of docs/development/benchmarking.md (default: all whose client is installed).")
     List<String> operationNames = new ArrayList<>();
 
     @Option(

@@ -156,7 +156,7 @@ final class MemberHistory {
         if (own != null && peerSummary != null && own.conflictsWith(peerSummary)) {
             throw new IOException("the logs have different histories: the receiver has " + own.describeHistory()
                     + ", and the sender " + peerSummary.describeHistory()
-                    + ". Neither is overwritten; see docs/controller-quorum.md");
+                    + ". Neither is overwritten; see docs/operations/controller-quorum.md");
         }
     }
 }

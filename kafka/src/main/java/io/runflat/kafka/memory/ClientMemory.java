@@ -9,7 +9,8 @@ import java.util.function.ToLongFunction;
 
 /**
  * The budgets for the memory that client connections cause on one broker. Work that competes for memory has separate
- * pools, so that a pool that is exhausted delays only its own kind. docs/limits.md describes each. Thread-safe.
+ * pools, so that a pool that is exhausted delays only its own kind. docs/reference/limits.md describes each.
+ * Thread-safe.
  */
 public final class ClientMemory {
     public enum Pool {

@@ -1,4 +1,4 @@
-/** Log compaction. Each replica compacts its own log; see docs/compaction.md. */
+/** Log compaction. Each replica compacts its own log; see docs/concepts/compaction.md. */
 @NullMarked
 package io.runflat.replication.compaction;
 

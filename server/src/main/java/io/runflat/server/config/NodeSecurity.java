@@ -263,7 +263,7 @@ public final class NodeSecurity {
                     : "delete topics, change ACLs, and read or replace SCRAM credentials";
             warningHandler.accept("listener " + name + " on " + endpoint
                     + " accepts internal RPC without authentication: whoever reaches it can " + exposure
-                    + ". Keep it on a private network, or map it to SSL (docs/security.md)");
+                    + ". Keep it on a private network, or map it to SSL (docs/operations/security.md)");
         }
         if (!clientConfig.authorizationEnabled()) {
             return;

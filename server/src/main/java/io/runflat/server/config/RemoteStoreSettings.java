@@ -29,7 +29,7 @@ final class RemoteStoreSettings {
                     "s3://BUCKET, s3://BUCKET/PREFIX or file:///DIRECTORY",
                     text -> S3_URL.matcher(text).matches() || text.startsWith(FILE_SCHEME + "/")),
             null,
-            "The object store of [tiered topics](tiered-storage.md). The same on every broker.");
+            "The object store of [tiered topics](../concepts/tiered-storage.md). The same on every broker.");
     static final Setting<String> ENDPOINT = define(
             "remote.storage.endpoint",
             createFormat(

@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The table of settings. Validation, DescribeConfigs and docs/configuration.md all come from it. */
+/** The table of settings. Validation, DescribeConfigs and docs/reference/configuration.md all come from it. */
 final class Settings {
     private static final int MIB = 1024 * 1024;
     private static final GroupConfig GROUPS = GroupConfig.DEFAULTS;
@@ -80,7 +80,7 @@ final class Settings {
             null,
             AddressFormats.PROTOCOLS,
             null,
-            "The protocol of each listener: `PLAINTEXT`, `SSL`, `SASL_PLAINTEXT` or `SASL_SSL`; see [security](security.md).");
+            "The protocol of each listener: `PLAINTEXT`, `SSL`, `SASL_PLAINTEXT` or `SASL_SSL`; see [security](../operations/security.md).");
     static final Setting<SecurityProtocol> INTER_BROKER_PROTOCOL = define(
             "security.inter.broker.protocol",
             null,
@@ -92,7 +92,7 @@ final class Settings {
             null,
             AddressFormats.ENDPOINT,
             null,
-            "Serves [metrics and health probes](monitoring.md) over HTTP, without authentication. An empty host is loopback.");
+            "Serves [metrics and health probes](../operations/monitoring.md) over HTTP, without authentication. An empty host is loopback.");
     static final Setting<Integer> METRICS_MAX_SERIES = define(
             "metrics.max.series",
             BROKER,

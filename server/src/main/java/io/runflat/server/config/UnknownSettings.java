@@ -69,7 +69,7 @@ final class UnknownSettings {
             throw new ConfigException("Unknown setting \"" + name + "\"; "
                     + findSimilarName(name)
                             .map(similar -> "did you mean " + similar + "?")
-                            .orElse("docs/configuration.md lists the settings, and comments start with #"));
+                            .orElse("docs/reference/configuration.md lists the settings, and comments start with #"));
         }
     }
 

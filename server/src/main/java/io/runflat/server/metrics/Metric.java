@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** The table of metrics, from which the endpoint's metadata and docs/monitoring.md come. */
+/** The table of metrics, from which the endpoint's metadata and docs/operations/monitoring.md come. */
 enum Metric {
     NODE_INFO(null, GAUGE, "Always 1.", "role", "node_id", "cluster_id"),
     READY(null, GAUGE, "1 if `/ready` succeeds."),
@@ -79,7 +79,7 @@ enum Metric {
     DIRECTORY_BACKGROUND_LIMIT_BYTES_PER_SECOND(
             BROKER,
             GAUGE,
-            "The [budget](storage.md#background-work) for replays, catch-up, backfill and other background work. The `reason` is `no_live_traffic`, `demand`, `disk_delay`, `event_loop_delay`, `peer_delay` or `write_backlog`.",
+            "The [budget](../internals/storage.md#background-work) for replays, catch-up, backfill and other background work. The `reason` is `no_live_traffic`, `demand`, `disk_delay`, `event_loop_delay`, `peer_delay` or `write_backlog`.",
             "directory",
             "reason"),
     DIRECTORY_BACKGROUND_BYTES_TOTAL(
@@ -118,7 +118,7 @@ enum Metric {
     PEER_LATE_RATIO(
             BROKER,
             GAUGE,
-            "The share of the last 10 s in which the [probes](broker-health.md) to a peer were late.",
+            "The share of the last 10 s in which the [probes](../internals/broker-health.md) to a peer were late.",
             "peer"),
     PEER_UNREACHABLE(BROKER, GAUGE, "1 if an unfenced peer does not answer probes.", "peer"),
     REPLICAS(
@@ -142,7 +142,7 @@ enum Metric {
     COMPACTION_PASSES_TOTAL(
             BROKER,
             COUNTER,
-            "Passes of [compaction](compaction.md). The `result` is `completed` or `aborted`.",
+            "Passes of [compaction](../concepts/compaction.md). The `result` is `completed` or `aborted`.",
             "result"),
     COMPACTION_BYTES_TOTAL(BROKER, COUNTER, "The batches that those passes have `read` and `written`.", "direction"),
     TOPIC_SIZE_BYTES(BROKER, GAUGE, "Size of the broker's replicas of a topic.", "topic"),

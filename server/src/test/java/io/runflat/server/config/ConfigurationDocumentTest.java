@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ConfigurationDocumentTest {
-    private static final Path DOCUMENT = Path.of("../docs/configuration.md");
+    private static final Path DOCUMENT = Path.of("../docs/reference/configuration.md");
     private static final String START_MARKER = "-Drunflat.update.docs=true -->\n";
     private static final String END_MARKER = "<!-- End of the generated section. -->";
 

@@ -160,7 +160,7 @@ class NodeConfigTest {
             log.cleaner.min.compaction.lag.mss=2 | did you mean log.cleaner.min.compaction.lag.ms?
             NUM_PARTITIONS=2 | did you mean num.partitions?
             retention.ms=2 | did you mean log.retention.ms?
-            something=2 | Unknown setting "something"; docs/configuration.md
+            something=2 | Unknown setting "something"; docs/reference/configuration.md
             """)
     void rejectsWithTheCause(String overrides, String expectedMessage) {
         assertThatThrownBy(() -> parseConfig(overrides))

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MonitoringFilesTest {
-    private static final Path DOCUMENT = Path.of("../docs/monitoring.md");
+    private static final Path DOCUMENT = Path.of("../docs/operations/monitoring.md");
     private static final String START_MARKER = "-Drunflat.update.docs=true -->\n";
     private static final String END_MARKER = "<!-- End of the generated section. -->";
 

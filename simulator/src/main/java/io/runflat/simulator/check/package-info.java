@@ -1,4 +1,4 @@
-/** The checks of the promises in docs/guarantees.md. A violation is an {@link java.lang.AssertionError}. */
+/** The checks of the promises in docs/concepts/guarantees.md. A violation is an {@link java.lang.AssertionError}. */
 @NullMarked
 package io.runflat.simulator.check;
 

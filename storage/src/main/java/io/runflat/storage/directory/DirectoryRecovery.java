@@ -46,8 +46,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Opens a directory: loads the checkpoint and replays the WAL. It reads no segment. If anything that was synced is
- * lost, the directory keeps what is readable and gets a new ID; docs/storage.md has the decision table. Runs on the
- * background loop.
+ * lost, the directory keeps what is readable and gets a new ID; docs/internals/storage.md has the decision table. Runs
+ * on the background loop.
  */
 public final class DirectoryRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryRecovery.class);
