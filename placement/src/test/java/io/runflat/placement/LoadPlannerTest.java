@@ -30,7 +30,7 @@ class LoadPlannerTest {
         assertThat(cluster.computeBusiestShardRatio(rates)).isLessThan(1.10);
         assertThat(moves)
                 .filteredOn(move -> !move.getAddedReplicas().isEmpty())
-                .hasSizeLessThan(3 * PARTITION_COUNT / 100);
+                .hasSizeLessThanOrEqualTo(2 * PARTITION_COUNT / 100);
         assertThat(moves)
                 .allMatch(move -> move.targetReplicas().stream()
                                 .map(id -> id % 3)
