@@ -80,9 +80,9 @@ The samples of eleven brokers were then replayed through a model of the controll
 
 The chosen row has no new state, and is the old controller wherever the baseline is below 1.6 ms, so quiet machines and the model volumes behave as before. A longer threshold
 would miss single pauses of a capped volume, and 100% would double the latency. The sample's bound now rises with the baseline, since a target near 10 ms could never be exceeded, and
-a stall no longer raises the baseline. With it the wiped broker copied at 74 MB/s, and the p99 per second mostly stayed at 55 to 90 ms. [Later runs](../../docs/internals/substitutes.md#copy-rates) had seconds of up to 643 ms,
+a stall no longer raises the baseline. With it the wiped broker copied at 74 MB/s, and the p99 per second mostly stayed at 55 to 90 ms. [Later runs](measurements-before-0.4.0.md#copy-rates) had seconds of up to 643 ms,
 which were not analyzed. Without live traffic the first machines copied 217 MB/s, and reached the cap; the later ones did not, and the cause was not isolated. One thread writes
-all copies, one request at a time. A log of 24 partitions took 23 to 33 s for about 4 GB, with a long tail on its largest partition. [Today's figures](../../docs/internals/substitutes.md#measurements) have more runs.
+all copies, one request at a time. A log of 24 partitions took 23 to 33 s for about 4 GB, with a long tail on its largest partition. [Today's figures](measurements-before-0.4.0.md#substitutes) have more runs.
 
 Learning the threshold from false alarms at the minimum rate was considered and not built: it needs a decay time, and a backfill of hours would have to sink to the minimum to learn.
 

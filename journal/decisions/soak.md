@@ -113,7 +113,7 @@ The sampled broker's live heap stayed at 12 MiB, and its disk use stopped at 944
 
 ## Third series
 
-Both hours ran on 9e04941, with compression, substitutes and tail join; [Testing](../../docs/development/testing.md#soak) has the command and the results. Without restarts, a broker's
+Both hours ran on 9e04941, with compression, substitutes and tail join; [Testing](../../docs/development/testing.md#soak) has the command, and [another entry](measurements-before-0.4.0.md#soak) the results. Without restarts, a broker's
 anonymous memory was at most 1,879 MiB at minute 16, 2,129 at minute 32 and 2,143 at minute 48. Open files stayed near 100, with peaks of 400.
 
 **The run without restarts failed once.** At second 927, the replicas were not all in sync 60 s after a pause of 4 s. Writes and reads continued, and the cluster

@@ -144,7 +144,7 @@ drain its backlog. The brokers' counters were not kept.
 ## Rebuild
 
 Three runs of `43dbb9b` gave 61 and 52 ms in two stalls while the CPUs waited 93 s for the host, 20 and 20 at 22 s, and 28 and 88 at 7 s. In that last stall the p50 was
-25 to 35 ms for 3 s. [Today's figures](../../docs/internals/substitutes.md#measurements) are from after the changes above.
+25 to 35 ms for 3 s. [Today's figures](measurements-before-0.4.0.md#substitutes) are from after the changes above.
 
 Earlier builds had no valid figure. One run each of `b0e411b` had a wipe with a 2 GiB backlog, but the machine's CPUs waited 475 and 207 s for the host
 in 110 s. A stall 3 s after the empty broker was serving gave 46 ms on six brokers and 58 on three, and later stalls 146 and 88. So the wiped

@@ -17,7 +17,7 @@ import org.apache.kafka.clients.admin.QuorumInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows the procedure of docs/operations/operations.md. */
+/** Follows the procedure of docs/operations/recover.md. */
 class ControllerMoveIT {
     private static final int BROKER_ID = 1;
 

@@ -221,7 +221,7 @@ class RollingUpgradeIT {
         assertThat(report.traffic().failedCount()).as("%s", output).isZero();
     }
 
-    /** Follows the procedure of docs/operations/operations.md. */
+    /** Follows the procedure of docs/operations/upgrade.md. */
     private void restartNodes(List<Integer> nodeIds, RunflatLauncher launcher) throws IOException {
         options.setLauncher(launcher);
         for (int nodeId : nodeIds) {
