@@ -156,11 +156,20 @@ inline start_transaction(start_epoch, uses_v2) {
   clients[started_count].is_v2 = uses_v2; started_count++
 }
 
+#ifdef REUSES_SEQUENCES
+/* A V1 client keeps its epoch after it has abandoned stored batches, and its next transaction repeats them. */
+#define REPEATS_BATCH(t, p) (t > 0 && clients[t].epoch == clients[(t > 0 -> t - 1 : 0)].epoch && \
+  HAS(clients[(t > 0 -> t - 1 : 0)].sent & ~clients[(t > 0 -> t - 1 : 0)].acknowledged, p))
+#else
+#define REPEATS_BATCH(t, p) false
+#endif
+
 inline append_batch(t, p) {
   scan_log(p); found = 0;
   for (j : 1 .. number) {
     found = found || (j > last_number && stored[j].epoch == clients[t].epoch && HAS(stored[j].granted | stored[j].participants, p))
   }
+  found = found && !REPEATS_BATCH(t, p);
   if
 #ifdef NO_BATCH_WAIT
   :: found && !HAS(present, t) && clients[t].epoch >= row_epoch ->
@@ -181,6 +190,9 @@ inline acknowledge_batch(t, p) {
   found = 1;
 #endif
   if
+#ifdef NO_DUPLICATE_SCOPE
+  :: found && REPEATS_BATCH(t, p) -> clients[t].acknowledged = clients[t].acknowledged | BIT(p)
+#endif
   :: found && HAS(committed_data, t) -> clients[t].acknowledged = clients[t].acknowledged | BIT(p)
   :: else
   fi
@@ -210,12 +222,15 @@ inline end_transaction(t, delivers_response) {
   clients[t].connection_number = (clients[t].connection_number == number -> number : 0);
   if
   :: found && delivers_response ->
-     clients[t].phase = ENDED;
+     clients[t].phase = ENDED; found = clients[t].acknowledged;
+#ifdef REUSES_SEQUENCES
+     for (q : 0 .. PARTITION_COUNT - 1) { scan_log(q); found = found | (HAS(committed_data, t) -> BIT(q) : 0) }
+#endif
      if
 #ifdef NO_CLIENT_BUMP
      :: started_count == t + 1 && started_count < TRANSACTION_COUNT ->
 #else
-     :: started_count == t + 1 && started_count < TRANSACTION_COUNT && (clients[t].is_v2 || clients[t].sent == clients[t].acknowledged) ->
+     :: started_count == t + 1 && started_count < TRANSACTION_COUNT && (clients[t].is_v2 || clients[t].sent == found) ->
 #endif
         j = clients[t].epoch + clients[t].is_v2; found = clients[t].is_v2; start_transaction(j, found)
      :: else

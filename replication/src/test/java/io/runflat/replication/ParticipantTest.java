@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules of {@code spec/transactions.pml} on a leader. The test is the coordinator, on broker 4. */
 class ParticipantTest {
@@ -133,6 +134,28 @@ class ParticipantTest {
         sendDecision(0, 1, 1, false);
 
         assertThat(sendBatch(0, 0).error).isEqualTo(PartitionError.INVALID_PRODUCER_EPOCH);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void batchIsNoDuplicateOfOneInAnAbortedTransaction(boolean changesLeader) {
+        client = V1_CLIENT;
+        openTransaction(0, 1);
+        assertThat(sendBatch(0, 0).error).isEqualTo(PartitionError.NONE);
+        sendDecision(0, 0, 1, false);
+        if (changesLeader) {
+            electSuccessor();
+        }
+
+        AppendResult result = sendBatch(0, 0);
+        respond(REGISTRATION, Status.REGISTERED, 2);
+        assertThat(result.error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+
+        long firstOffset = sendBatch(0, 1).baseOffset;
+        assertThat(sendBatch(0, 0).error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        AppendResult retry = sendBatch(0, 1);
+        assertThat(retry.error).isEqualTo(PartitionError.NONE);
+        assertThat(retry.baseOffset).isEqualTo(firstOffset);
     }
 
     @Test

@@ -23,6 +23,7 @@ import io.runflat.storage.BatchReader;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.RememberedBatch;
+import io.runflat.storage.TransactionalProducer;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +70,11 @@ public final class DuplicateDetector {
     @Nullable
     Decision checkRepetition(IncomingBatch batch, long classification, Leader leader, WaitingBatches earlier) {
         if (classification >= 0 || classification == ProducerHistory.OLD_DUPLICATE) {
-            return decideRepeatedSequence(batch, classification, leader, earlier, batch.canWait(LONG_WAIT_MS));
+            Decision decision =
+                    decideRepeatedSequence(batch, classification, leader, earlier, batch.canWait(LONG_WAIT_MS));
+            return decision instanceof Duplicate duplicate && repeatsEndedTransaction(batch, duplicate)
+                    ? rejectConflict()
+                    : decision;
         }
         if (classification == ProducerHistory.OVERLAPPING_SEQUENCE) {
             return rejectConflict();
@@ -135,6 +140,22 @@ public final class DuplicateDetector {
         }
         CodeProbes.recordHit("replication.sequence_error");
         return new Reject(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    /**
+     * KafkaJS and librdkafka reuse the sequence of a failed batch after an abort, without a new epoch. The original
+     * then has the outcome of its own transaction, so it cannot stand in for a batch of a later one.
+     */
+    private boolean repeatsEndedTransaction(IncomingBatch batch, Duplicate duplicate) {
+        if (batch.kind != ProducerKind.TRANSACTIONAL) {
+            return false;
+        }
+        TransactionalProducer producer = log.getTransactionHistory().findProducer(batch.identity.producerId());
+        // Only a client with unique sequences gets a duplicate without an offset.
+        return producer == null
+                || !producer.isOpen()
+                || (duplicate.baseOffset() != AppendCallback.UNKNOWN_OFFSET
+                        && duplicate.baseOffset() < producer.firstOffset());
     }
 
     private static Decision rejectConflict() {
