@@ -133,3 +133,7 @@ These guests' kernel is set to pack threads onto few CPUs. The last run pinned t
 | One each, and a third for the WAL thread | 30, 29, 30 | 61, 60, 67 | 0.91; 0.54 |
 
 Pinning gains an eighth of the median. It is not in the product: a broker cannot know which CPUs it has to itself, and two brokers on one host would choose the same ones.
+
+## The main job again
+
+Question for 60 brokers: does the balancer relieve the slow machines that set the p99, and does the replay now yield?
