@@ -42,6 +42,7 @@ public final class ClientConnection {
     private final InputArrivals arrivals = new InputArrivals();
     private final SocketBacklog backlog;
     private final long connectionId;
+    private volatile boolean hasJoinedGroup;
 
     private Runnable closeListener = () -> {};
     private volatile boolean hasProducedWithoutAcks;
@@ -252,6 +253,14 @@ public final class ClientConnection {
 
     void recordRequest(ApiKeys apiKey) {
         idleTime.recordRequest(apiKey);
+        if (apiKey == ApiKeys.JOIN_GROUP) {
+            hasJoinedGroup = true;
+        }
+    }
+
+    /** Thread-safe. */
+    boolean hasJoinedGroup() {
+        return hasJoinedGroup;
     }
 
     long getMinSendTimeNanos() {

@@ -277,6 +277,11 @@ public final class InFlightRequest implements RequestContext {
     }
 
     @Override
+    public boolean hasJoinedGroup() {
+        return connection.hasJoinedGroup();
+    }
+
+    @Override
     public void closeConnection(String reason) {
         responder.closeConnection(reason);
     }

@@ -39,6 +39,7 @@ import org.apache.kafka.common.requests.OffsetFetchResponse;
 
 /** OffsetFetch. */
 final class OffsetFetchApi implements ApiFamily {
+    private static final int FIRST_STABLE_VERSION = 7;
     private static final CommittedOffset NO_OFFSET = new CommittedOffset(-1, -1, "");
 
     /** No client can commit this value, because {@link #convertOffset} compares by identity. */
@@ -71,6 +72,8 @@ final class OffsetFetchApi implements ApiFamily {
         } else {
             groups.put(request.groupId(), convertToGroup(request));
         }
+        // A consumer that cannot send requireStable would process the records of a pending offset again.
+        boolean impliesStable = version < FIRST_STABLE_VERSION && context.hasJoinedGroup();
         MultiGroupRequest.serveGroups(
                 context,
                 groups.keySet(),
@@ -79,7 +82,8 @@ final class OffsetFetchApi implements ApiFamily {
                         (groupId, callback) -> {
                             OffsetFetchRequestGroup group = Objects.requireNonNull(groups.get(groupId));
                             coordinators.fetchValidatedOffsets(
-                                    groupId, createPartitionFilter(group), request.requireStable(), callback);
+                                    groupId, createPartitionFilter(group), request.requireStable() || impliesStable,
+ impliesStable ? result -> callback.accept(rejectUnstable(result)) : callback);
                         },
                         GroupOffsets::offsetCount,
                         GroupOffsets::createFailure),
@@ -125,6 +129,13 @@ final class OffsetFetchApi implements ApiFamily {
                                                 .setName(topic.name())
                                                 .setPartitionIndexes(topic.partitionIndexes()))
                                         .toList());
+    }
+
+    /** For a version that lacks UNSTABLE_OFFSET_COMMIT. */
+    private static GroupOffsets rejectUnstable(GroupOffsets result) {
+        return result.unstablePartitions().isEmpty()
+                ? result
+                : GroupOffsets.createFailure(CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS);
     }
 
     private static Map<PartitionId, CommittedOffset> markUnstable(GroupOffsets result) {

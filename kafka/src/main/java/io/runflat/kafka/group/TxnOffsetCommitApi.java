@@ -83,6 +83,7 @@ final class TxnOffsetCommitApi implements ApiFamily {
                                 request.transactionalId(),
                                 new ProducerEpoch(request.producerId(), request.producerEpoch()),
                                 context.getVersion() >= FIRST_ADDING_VERSION,
+                                context.getClientSoftware().repeatsTransactionRequests(),
                                 new CommitRequest(
                                         request.groupId(),
                                         new MemberIdentity(request.memberId(), request.groupInstanceId()),

@@ -97,6 +97,14 @@ public enum ClientSoftware {
         return this == JAVA || this == LIBRDKAFKA;
     }
 
+    /**
+     * Returns whether the client is known to repeat an EndTxn or TxnOffsetCommit after a disconnect. KafkaJS does not,
+     * and is {@link #OTHER} on most of its connections.
+     */
+    public boolean repeatsTransactionRequests() {
+        return this != KAFKAJS && this != OTHER;
+    }
+
     private static ClientSoftware classifyName(String softwareName) {
         return switch (softwareName) {
             case "apache-kafka-java" -> JAVA;

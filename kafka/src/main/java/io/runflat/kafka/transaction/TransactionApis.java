@@ -1,9 +1,11 @@
 package io.runflat.kafka.transaction;
 
 import io.runflat.common.PartitionId;
+import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.TransactionCoordinators;
 import io.runflat.groups.model.ProducerEpoch;
+import io.runflat.groups.model.TransactionResult;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
@@ -20,6 +22,8 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
@@ -41,6 +45,9 @@ public final class TransactionApis implements ApiFamily {
     private static final int FIRST_FENCED_INIT_VERSION = 4;
     private static final int FIRST_FENCED_VERSION = 2;
     private static final int FIRST_EPOCH_BUMP_VERSION = 5;
+
+    /** The default request timeout of clients. */
+    private static final long MAX_CONFIRMATION_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final TransactionCoordinators coordinators;
     private final Shards shards;
@@ -182,21 +189,62 @@ public final class TransactionApis implements ApiFamily {
     }
 
     private void endTransaction(EndTxnRequestData request, RequestContext context) {
+        RequestOrigin origin = context.getOrigin();
+        submitEnd(request, context, origin, result -> {
+            if (result.error() == CoordinatorError.NETWORK_EXCEPTION
+                    && !context.getClientSoftware().repeatsTransactionRequests()) {
+                context.getLoop().execute(() -> repeatEndOnceConfirmed(request, context, origin));
+            } else {
+                sendEndResult(context, result);
+            }
+        });
+    }
+
+    /**
+     * For an EndTxn that may be older than the ongoing transaction, from a client that a close could fail for good. If
+     * that client still waits for the response, it has started no later transaction.
+     */
+    private void repeatEndOnceConfirmed(EndTxnRequestData request, RequestContext context, RequestOrigin origin) {
+        long nowNanos = context.getLoop().getClock().getMonotonicNanos();
+        if (origin.confirmClient(nowNanos)) {
+            submitEnd(
+                    request,
+                    context,
+                    origin.raiseMinSendTime(origin.arrival().earliestNanos()),
+                    result -> sendEndResult(context, result));
+        } else if (origin.isConnected().getAsBoolean() && nowNanos - origin.readTimeNanos() < MAX_CONFIRMATION_NANOS) {
+            context.getLoop()
+                    .scheduleMs(
+                            RequestOrigin.CONFIRMATION_POLL_MS, () -> repeatEndOnceConfirmed(request, context, origin));
+        } else {
+            sendEndResult(context, TransactionResult.createFailure(CoordinatorError.NETWORK_EXCEPTION));
+        }
+    }
+
+    private void submitEnd(
+            EndTxnRequestData request,
+            RequestContext context,
+            RequestOrigin origin,
+            Consumer<TransactionResult> callback) {
         coordinators.endTransaction(
                 request.transactionalId(),
                 new ProducerEpoch(request.producerId(), request.producerEpoch()),
                 request.committed(),
                 context.getVersion() >= FIRST_EPOCH_BUMP_VERSION,
-                context.getOrigin(),
-                result -> sendResult(
-                        context,
-                        result.error(),
-                        FIRST_FENCED_VERSION,
-                        0,
-                        error -> new EndTxnResponseData()
-                                .setErrorCode(error.code())
-                                .setProducerId(result.producer().producerId())
-                                .setProducerEpoch(result.producer().epoch())));
+                origin,
+                callback);
+    }
+
+    private static void sendEndResult(RequestContext context, TransactionResult result) {
+        sendResult(
+                context,
+                result.error(),
+                FIRST_FENCED_VERSION,
+                0,
+                error -> new EndTxnResponseData()
+                        .setErrorCode(error.code())
+                        .setProducerId(result.producer().producerId())
+                        .setProducerEpoch(result.producer().epoch()));
     }
 
     /** @param firstFencedVersion the API's first version that has {@code PRODUCER_FENCED} */

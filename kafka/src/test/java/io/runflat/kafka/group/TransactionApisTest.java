@@ -3,9 +3,12 @@ package io.runflat.kafka.group;
 import static io.runflat.groups.GroupCluster.GROUP_ID;
 import static io.runflat.groups.GroupCluster.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.runflat.groups.GroupCluster;
 import io.runflat.kafka.api.Permissions;
+import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.AclOperation;
@@ -38,13 +41,16 @@ import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionApisTest {
     private static final String ID = "payments";
+    private static final long CLOSE_DELAY_NANOS = 200_000_000;
 
     private final GroupCluster cluster = new GroupCluster(1);
-    private final WireClient client = new WireClient(cluster, 0);
+    private WireClient client = new WireClient(cluster, 0);
     private final InitProducerIdResponseData producer = initProducer(ID);
 
     @ParameterizedTest
@@ -74,6 +80,60 @@ class TransactionApisTest {
         assertThat(addOffsets(version)).isEqualTo(error);
         assertThat(commitTransaction(version).errorCode()).isEqualTo(error.code());
         assertThat(commitOffset(version)).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"KAFKAJS", "OTHER"})
+    void clientWithoutRetriesCommitsOnAnIdleConnectionOnceItIsConfirmed(ClientSoftware software) {
+        WireClient offsetConnection = createConnection(software);
+        WireClient endConnection = createConnection(software);
+        startSecondTransaction();
+
+        client = offsetConnection;
+        assertThat(commitOffset(1)).isEqualTo(Errors.NONE);
+        client = endConnection;
+        assertThat(commitTransaction(1).errorCode()).isZero();
+        assertThat(describeTransaction(ID).transactionState()).endsWith("Commit");
+    }
+
+    /** librdkafka can keep the connection open after a timeout, so a confirmation would prove nothing. */
+    @ParameterizedTest
+    @CsvSource({"OTHER, true", "LIBRDKAFKA, false"})
+    void delayedRequestsStayOutOfTheNextTransaction(ClientSoftware software, boolean closes) {
+        WireClient offsetConnection = createConnection(software);
+        WireClient endConnection = createConnection(software);
+        startSecondTransaction();
+
+        client = offsetConnection;
+        client.closeTimeNanos = closes ? client.getMonotonicNanos() + CLOSE_DELAY_NANOS : Long.MAX_VALUE;
+        if (closes) {
+            assertThat(commitOffset(1)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+        } else {
+            assertThatThrownBy(() -> commitOffset(1)).hasStackTraceContaining("an earlier transaction");
+        }
+        client = endConnection;
+        client.closeTimeNanos = closes ? client.getMonotonicNanos() + CLOSE_DELAY_NANOS : Long.MAX_VALUE;
+        assertThatThrownBy(() -> commitTransaction(1)).hasStackTraceContaining("an earlier transaction");
+        assertThat(describeTransaction(ID).transactionState()).isEqualTo("Ongoing");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, 6})
+    void memberWithoutRequireStableWaitsForPendingOffsets(int version) {
+        assertThat(commitOffset(5)).isEqualTo(Errors.NONE);
+        assertThat(fetchOffsets(false, version).topics().getFirst().partitions())
+                .extracting("errorCode", "committedOffset")
+                .containsExactly(tuple((short) 0, -1L));
+
+        client.hasJoinedGroup = true;
+        OffsetFetchResponseData response = fetchOffsets(false, version);
+        assertThat(version == 1 ? response.topics().getFirst().partitions().getFirst().errorCode() : response.errorCode())
+                .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+
+        commitTransaction(5);
+        assertThat(fetchOffsets(false, version).topics().getFirst().partitions())
+                .extracting("errorCode", "committedOffset")
+                .containsExactly(tuple((short) 0, 42L));
     }
 
     @Test
@@ -142,6 +202,22 @@ class TransactionApisTest {
         cluster.addOfflinePartition();
         assertThat(listTransactions(new ListTransactionsRequestData()).errorCode())
                 .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+    }
+
+    private WireClient createConnection(ClientSoftware software) {
+        WireClient connection = new WireClient(cluster, 0);
+        connection.software = software;
+        return connection;
+    }
+
+    /** Both transactions have an offset, and follow the accept of the other connections. */
+    private void startSecondTransaction() {
+        cluster.runForMs(1_000);
+        assertThat(addOffsets(1)).isEqualTo(Errors.NONE);
+        assertThat(commitOffset(1)).isEqualTo(Errors.NONE);
+        assertThat(commitTransaction(1).errorCode()).isZero();
+        assertThat(addOffsets(1)).isEqualTo(Errors.NONE);
+        cluster.runForMs(100);
     }
 
     private static Acl createAcl(ResourceType type, String name) {
@@ -213,16 +289,16 @@ class TransactionApisTest {
     }
 
     private OffsetFetchResponsePartition fetchOffset(boolean requiresStable) {
+        return fetchOffsets(requiresStable, 7).topics().getFirst().partitions().getFirst();
+    }
+
+    private OffsetFetchResponseData fetchOffsets(boolean requiresStable, int version) {
         var request = new OffsetFetchRequestData()
                 .setGroupId(GROUP_ID)
                 .setRequireStable(requiresStable)
                 .setTopics(
                         List.of(new OffsetFetchRequestTopic().setName("orders").setPartitionIndexes(List.of(0))));
-        return client.sendRequest(request, 7, OffsetFetchResponseData.class)
-                .topics()
-                .getFirst()
-                .partitions()
-                .getFirst();
+        return client.sendRequest(request, version, OffsetFetchResponseData.class);
     }
 
     private DescribeTransactionsResponseData.TransactionState describeTransaction(String transactionalId) {

@@ -42,6 +42,7 @@ final class WireClient {
     boolean heapAvailable = true;
     long closeTimeNanos = Long.MAX_VALUE;
     boolean acknowledgesProbes = true;
+    boolean hasJoinedGroup;
     long readDelayNanos;
     String clientId = "client";
     ClientSoftware software = ClientSoftware.OTHER;
@@ -123,6 +124,11 @@ final class WireClient {
         @Override
         public ClientSoftware getClientSoftware() {
             return software;
+        }
+
+        @Override
+        public boolean hasJoinedGroup() {
+            return hasJoinedGroup;
         }
 
         @Override
