@@ -129,7 +129,9 @@ final class GroupCoordinator implements CoordinatorRuntime.Service<GroupStore, G
         // The member is validated in the task of the write, so that a later owner's fetch finds the offsets pending.
         TransactionalCommit.OffsetWriter writer = (number, onWritten) -> respondToWrite(
                 LateCommitFilter.Write.createCommit(
-                        commit, origin, !request.canAdd() && request.isRepeatable() ? ConnectionRule.CURRENT : ConnectionRule.OPEN),
+                        commit,
+                        origin,
+                        !request.canAdd() && request.isRepeatable() ? ConnectionRule.CURRENT : ConnectionRule.OPEN),
                 (leader, reply) -> leader.offsets()
                         .commitPendingOffsets(
                                 commit, new PendingOffsetStore.Transaction(request.producer(), number), reply),

@@ -121,7 +121,9 @@ final class TestProducer {
     CompletableFuture<ItemErrors<PartitionId>> startOffsetCommit(CommitRequest commit) {
         return startCall(callback -> getCoordinators()
                 .commitOffsets(
-                        new TransactionalCommitRequest(transactionalId, epoch, isV2, /* isRepeatable= */ true, commit), getOrigin(), callback));
+                        new TransactionalCommitRequest(transactionalId, epoch, isV2, /* isRepeatable= */ true, commit),
+                        getOrigin(),
+                        callback));
     }
 
     TransactionListing describeTransaction() {

@@ -27,6 +27,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,6 +83,25 @@ class TransactionalPartitionTest extends ProduceFixture {
                 .containsExactly(4L, 7L);
         assertThat(listOffsets(fetchRecords(0, IsolationLevel.READ_UNCOMMITTED)))
                 .hasSize(7);
+    }
+
+    /** librdkafka doubles its fetch size for each result without records, and reports errors from 1 GiB on. */
+    @Test
+    void abortedBatchesBeforeAnOpenTransactionBecomeAControlBatch() {
+        addTransactionalBatch(FIRST_ID);
+        addTransactionalBatch(FIRST_ID);
+        addTransactionalBatch(SECOND_ID);
+        addControlBatch(FIRST_ID, false);
+
+        var records =
+                (MemoryRecords) fetchRecords(0, IsolationLevel.READ_COMMITTED).records();
+
+        assertThat(records.batches()).singleElement().satisfies(batch -> {
+            batch.ensureValid();
+            assertThat(batch.isControlBatch()).isTrue();
+            assertThat(batch.countOrNull()).isEqualTo(1);
+            assertThat(batch.nextOffset()).isEqualTo(2);
+        });
     }
 
     @Test

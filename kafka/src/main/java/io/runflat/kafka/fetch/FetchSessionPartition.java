@@ -2,6 +2,7 @@ package io.runflat.kafka.fetch;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.runflat.common.ControlBatches;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.kafka.protocol.TopicReference;
@@ -16,8 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class FetchSessionPartition {
     static final long UNKNOWN_OFFSET = -1;
 
-    /** A gap batch or a skipped aborted batch, and the leader epoch of the replica when it was read. */
-    record Gap(int batchEpoch, long baseOffset, long endOffset, int replicaEpoch) {}
+    /**
+     * A gap batch or a skipped aborted batch, and the leader epoch of the replica when it was read.
+     *
+     * @param producerId that of the aborted batch, or {@link RecordBatches#NO_PRODUCER_ID}
+     */
+    record Gap(int batchEpoch, long baseOffset, long endOffset, long producerId, int replicaEpoch) {}
 
     private final TopicReference topic;
     private final @Nullable PartitionId partitionId;
@@ -308,10 +313,26 @@ final class FetchSessionPartition {
         return data;
     }
 
+    /**
+     * Aborted batches often end at the last stable offset. A control batch at their last offset advances a client
+     * without raising librdkafka's fetch size, and ends nothing, because no response lists aborted transactions.
+     */
     private static BufferedRecords createGapRecords(Gap gap) {
-        ByteBuf batch = Unpooled.buffer(RecordBatches.HEADER_SIZE);
-        RecordBatches.writeEmptyBatch(
-                batch, gap.batchEpoch(), gap.baseOffset(), Math.toIntExact(gap.endOffset() - gap.baseOffset()));
+        ByteBuf batch = Unpooled.buffer(ControlBatches.SIZE);
+        if (gap.producerId() == RecordBatches.NO_PRODUCER_ID) {
+            RecordBatches.writeEmptyBatch(
+                    batch, gap.batchEpoch(), gap.baseOffset(), Math.toIntExact(gap.endOffset() - gap.baseOffset()));
+        } else {
+            ControlBatches.writeBatch(
+                    batch,
+                    gap.producerId(),
+                    /* producerEpoch= */ (short) 0,
+                    /* isCommit= */ false,
+                    ControlBatches.NO_NUMBER,
+                    ControlBatches.NO_OFFSET,
+                    /* timestampMs= */ 0);
+            RecordBatches.setPosition(batch, 0, gap.batchEpoch(), gap.endOffset() - 1);
+        }
         BufferedRecords gapRecords = new BufferedRecords();
         gapRecords.addRange(batch, 0, batch.readableBytes());
         return gapRecords;

@@ -138,6 +138,7 @@ final class PartitionReader implements BatchSink {
                         RecordBatches.getLeaderEpoch(source, next),
                         baseOffset,
                         RecordBatches.getEndOffset(source, next),
+                        RecordBatches.getProducerId(source, next),
                         targetEpoch));
                 runIndex = next + RecordBatches.getSize(source, next);
                 if (!RecordBatches.isGap(source, next)) {

@@ -82,8 +82,10 @@ final class OffsetFetchApi implements ApiFamily {
                         (groupId, callback) -> {
                             OffsetFetchRequestGroup group = Objects.requireNonNull(groups.get(groupId));
                             coordinators.fetchValidatedOffsets(
-                                    groupId, createPartitionFilter(group), request.requireStable() || impliesStable,
- impliesStable ? result -> callback.accept(rejectUnstable(result)) : callback);
+                                    groupId,
+                                    createPartitionFilter(group),
+                                    request.requireStable() || impliesStable,
+                                    impliesStable ? result -> callback.accept(rejectUnstable(result)) : callback);
                         },
                         GroupOffsets::offsetCount,
                         GroupOffsets::createFailure),

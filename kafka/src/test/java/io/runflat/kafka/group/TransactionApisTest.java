@@ -127,7 +127,14 @@ class TransactionApisTest {
 
         client.hasJoinedGroup = true;
         OffsetFetchResponseData response = fetchOffsets(false, version);
-        assertThat(version == 1 ? response.topics().getFirst().partitions().getFirst().errorCode() : response.errorCode())
+        assertThat(
+                        version == 1
+                                ? response.topics()
+                                        .getFirst()
+                                        .partitions()
+                                        .getFirst()
+                                        .errorCode()
+                                : response.errorCode())
                 .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
 
         commitTransaction(5);
