@@ -22,6 +22,8 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A tiered partition with segments of 20 batches. */
 class TieringTest {
@@ -69,6 +71,26 @@ class TieringTest {
 
         store.setCondition(Condition.HEALTHY);
         waitForEviction(first, second, third);
+    }
+
+    /** With no missed record the head is within the follower's log. Otherwise it must skip to adopt it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 110})
+    void fullFollowerEvictsAfterAnOutage(int missedCount) {
+        store.setCondition(Condition.DOWN);
+        commitRange(0, UNCACHED_COUNT);
+        cluster.scheduler.runForMs(5_000);
+        third.reduceFreeSpaceToReserve();
+        cluster.waitUntil(() -> third.directory.getHealth() == DirectoryHealth.FULL);
+        third.reportedHealth = DirectoryHealth.FULL;
+        cluster.commitIsr(1, 2);
+        commitRange(UNCACHED_COUNT, UNCACHED_COUNT + missedCount);
+
+        store.setCondition(Condition.HEALTHY);
+
+        cluster.scheduler.runUntil(() -> third.directory.getHealth() == DirectoryHealth.HEALTHY, 120_000);
+        waitForEviction(third);
+        assertThat(third.readCommitted()).isEqualTo(listRange(0, UNCACHED_COUNT + missedCount));
     }
 
     @Test

@@ -94,6 +94,7 @@ final class FollowerFlowControl {
 
     void recordSubscription() {
         rejectedBatchBytes = 0;
+        replica.setPolledHeadOffset(0);
         nextSkipMs = replica.getShard().getTimeMs() + SKIP_INTERVAL_MS;
     }
 
@@ -120,12 +121,14 @@ final class FollowerFlowControl {
 
     /**
      * Returns whether a full follower should subscribe to skip to the high watermark. The records that it has missed
-     * may supersede its own, and compaction reads their keys once they are an absent range.
+     * may supersede its own, and compaction reads their keys once they are an absent range. In a tiered log, it can
+     * adopt the leader's remote head, and so evict, only once that is within its committed offsets.
      */
     boolean needsSkip() {
         return replica.getDirectory().getHealth() == DirectoryHealth.FULL
-                && replica.getTopic().config().isCompacted()
-                && replica.getShard().getTimeMs() >= nextSkipMs
+                && (replica.getTopic().config().isCompacted()
+                        ? replica.getShard().getTimeMs() >= nextSkipMs
+                        : replica.getPolledHeadOffset() > replica.getLog().getCommittedOffset())
                 && !replica.getLog().getRanges().listHeldRanges().isEmpty();
     }
 

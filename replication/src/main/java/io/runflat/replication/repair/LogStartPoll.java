@@ -7,7 +7,8 @@ import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.PartitionLog;
 
 /**
- * Asks the leader for its log start while a follower's directory is full, because such a follower may have no stream.
+ * Asks the leader for its log start and remote head while a follower's directory is full, because such a follower may
+ * have no stream.
  */
 final class LogStartPoll {
 
@@ -41,7 +42,7 @@ final class LogStartPoll {
             finishPoll();
             return;
         }
-        // The response to an empty range has only the log start.
+        // The response to an empty range has only the log start and the remote head.
         RangeRequest request =
                 new RangeRequest(replica.getId(), 0, 0, RangeRequest.NO_ANCHOR, RangeRequest.Purpose.READER);
         peers.sendRequest(leader, request, response -> {
@@ -54,6 +55,10 @@ final class LogStartPoll {
                     && replica.getShard().hasLease()) {
                 CodeProbes.recordHit("replication.log_start_polled");
                 log.advanceStartOffset(startOffset, () -> {});
+            }
+            if (!stopped && response.head() != null) {
+                replica.setPolledHeadOffset(response.head().getEndOffset());
+                replica.adoptRemoteHead(response.head());
             }
             peers.closeConnection();
             finishPoll();

@@ -49,6 +49,7 @@ public final class ReplicaState {
     private boolean notificationScheduled;
     private @Nullable ReadBarrier barrier;
     private @Nullable RemoteLog remoteLog;
+    private long polledHeadOffset;
 
     public ReplicaState(
             ShardContext shard, DataDirectory directory, LogStore store, PartitionLog log, TopicInfo topic) {
@@ -127,6 +128,15 @@ public final class ReplicaState {
     /** See {@link io.runflat.storage.RemoteRanges#adoptHead}. A broker without a store could not read the objects. */
     public boolean adoptRemoteHead(RemoteHead head) {
         return shard.findRemoteStore() != null && log.getRanges().getRemote().adoptHead(head);
+    }
+
+    /** Returns the end of the leader's remote head that a full follower has polled since its subscription, or 0. */
+    public long getPolledHeadOffset() {
+        return polledHeadOffset;
+    }
+
+    public void setPolledHeadOffset(long endOffset) {
+        polledHeadOffset = endOffset;
     }
 
     /**
