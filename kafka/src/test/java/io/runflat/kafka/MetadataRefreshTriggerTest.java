@@ -6,11 +6,19 @@ import static io.runflat.kafka.TestRequests.createPosition;
 import static io.runflat.kafka.TestRequests.createProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.kafka.api.AccessRule;
+import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.metadata.TopicInfo;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +27,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Which connections a broker closes when a peer is unresponsive, and that this leaves no batch in doubt. */
 class MetadataRefreshTriggerTest {
     @AutoClose
-    private final TestBroker broker = new TestBroker();
+    private final TestBroker broker =
+            new TestBroker(SecurityConfig.DISABLED, 1 << 30, MetadataRefreshTriggerTest::registerTransactionStubs);
 
     private final TopicInfo topic = broker.createTopic("events", 1);
     private final FakePartition partition = broker.getPartition(topic, 0);
@@ -70,6 +79,38 @@ class MetadataRefreshTriggerTest {
         client.receiveResponse(ProduceResponseData.class);
         assertThat(client.isClosedWithin(200)).isTrue();
         assertThat(partition.batches).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"librdkafka, false, true", "librdkafka, true, false", "apache-kafka-java, false, false"})
+    void closesTheConnectionOfLibrdkafkaIfNoEndFollowsItsOffsets(String softwareName, boolean ends, boolean isClosed) {
+        sendSoftwareName(softwareName);
+        for (int count = 0; count < 2; count++) {
+            client.callApi(new AddOffsetsToTxnRequestData(), 0, AddOffsetsToTxnResponseData.class);
+            assertThat(client.isClosedWithin(2_000)).isFalse();
+        }
+        if (ends) {
+            client.callApi(new EndTxnRequestData(), 0, EndTxnResponseData.class);
+        }
+
+        assertThat(client.isClosedWithin(1_200)).isEqualTo(isClosed);
+    }
+
+    private static void registerTransactionStubs(ApiRegistry registry) {
+        registry.registerApi(
+                ApiKeys.ADD_OFFSETS_TO_TXN,
+                0,
+                0,
+                AddOffsetsToTxnRequestData.class,
+                AccessRule.checkInHandler(),
+                (_, context) -> context.sendResponse(new AddOffsetsToTxnResponseData()));
+        registry.registerApi(
+                ApiKeys.END_TXN,
+                0,
+                0,
+                EndTxnRequestData.class,
+                AccessRule.checkInHandler(),
+                (_, context) -> context.sendResponse(new EndTxnResponseData()));
     }
 
     private void sendSoftwareName(String softwareName) {

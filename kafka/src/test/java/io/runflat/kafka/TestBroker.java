@@ -98,7 +98,7 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
         this(security, 1 << 30);
     }
 
-    TestBroker(SecurityConfig security, long requestHeapBytes) {
+    TestBroker(SecurityConfig security, long requestHeapBytes, ApiFamily... stubApis) {
         IntStream.rangeClosed(1, 3).forEach(brokerId -> setFenced(brokerId, false));
         KafkaServerConfig config = new KafkaServerConfig(
                 BROKER_ID,
@@ -114,7 +114,7 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
         // Without coordinators, a group request that is not rejected fails.
         List<ApiFamily> groupApis = security.authorizationEnabled()
                 ? List.of(new GroupApis(null, this), new TransactionApis(null, this))
-                : List.of();
+                : List.of(stubApis);
         server = new KafkaServer(
                 config,
                 this,

@@ -1,0 +1,17 @@
+# librdkafka waits for a fenced group coordinator
+
+`TransactionsIT` failed once: after a broker's pause of 4 s, its librdkafka copier made no progress for 60 s. The log had the transaction's batches and its AddOffsetsToTxn, but no pending offsets.
+Ten copiers with debug logs repeated it in the first round of a kill and a pause. A tester saw it in 4 of 24 producers after restarts of all nodes.
+
+librdkafka 2.14 stops the thread of a broker that leaves the metadata, but keeps that broker as the cached group coordinator. TxnOffsetCommit then waits for it without a timeout
+([issue 5511](https://github.com/confluentinc/librdkafka/issues/5511)). It looks again only when a connection changes state, at most once a second.
+
+| Option | Result |
+|---|---|
+| List fenced brokers in Metadata | Not tried. Every client would keep sending to a silent broker |
+| Close the transaction coordinator's connection once it is idle for 3 s between AddOffsetsToTxn and EndTxn | Chosen. An application that waits there on purpose pays a reconnect |
+
+The first version counted from the request, so a slow response could put the close inside that second. It now counts from the last response.
+
+**A case remains.** If the client replaces that connection meanwhile, the new one carries no request, and its broker cannot tell it from an idle producer's. One of ten copiers hung that way in the second round of the final version.
+The first version had no hang in eight rounds, but does not cover it either. The restarts of all nodes, repeated once with the same seed, left none of 24 producers hanging.
