@@ -482,3 +482,61 @@ timestamp lookups reads its index and segment from the disk, and its answer is c
 
 Open files, which include the JVM's own, and lookups do not depend on the size. Each segment adds about 110 bytes of heap and
 7 µs of start-up. The benchmark has no shared WAL files; recovery neither lists those nor keeps state for each.
+
+## Sixty brokers with 0.1.0 and 0.2.0
+
+### Method
+
+Brokers are AMD EPYC virtual machines with 4 cores, beside 30 load machines with 8. Their traffic passes through tunnels that use more of those cores than a broker does,
+and speeds differ between machines. Each load machine runs one [shard](../../docs/development/benchmarking.md#many-hosts):
+
+```sh
+bin/runflat bench run --bootstrap-server broker1:9092 --shards 30 --shard "$INDEX" --start-at "$START" --json "shard-$INDEX.json" \
+  --partitions 6000 --producers 1 --groups 3 --warm-up 30s --duration 30s --rate 750000 --skip-read-back \
+  --producer-property linger.ms=10 --producer-property batch.size=131072 --producer-property buffer.memory=536870912 \
+  --window stall,node=1,at=8s,for=2s,every=12s
+```
+
+One broker's disk stalls in those windows, through the [fault control file](../../docs/reference/configuration.md#fault-injection). The tail consumers check every record; the logs were not read back.
+Each row is **one run** on a new cluster, of `b3e85841` or of version 0.1.0. Latency is end to end in ms, includes the linger, and is that of the **median load machine**.
+One load machine lost up to a third of its CPU time to its host, and did not finish three of the runs at 1.5 M messages/s.
+
+### Latency and CPU
+
+| Messages/s, groups | Version | p50 | p99 | Range of p99 | p99 in a stall: led / followed partitions | Cores per broker |
+|---|---|---|---|---|---|---|
+| 300,000, three | 0.2.0 | 35 | 76 | 68 to 106 | 50 / 51 | 0.98 |
+| | 0.1.0 | 40 | 93 | 82 to 123 | 59 / 70 | 1.08 |
+| 750,000, three | 0.2.0 | 50 | 129 | 110 to 5,341 | 71 / 96 | 1.11 |
+| | 0.1.0 | 55 | 162 | 145 to 23,724 | 81 / 105 | 1.27 |
+| 1,500,000, one | 0.2.0 | 45 | 184 | 141 to 26,870 | 111 / 81 | 1.11 |
+| | 0.1.0 | 49 | 766 | 270 to 11,141 | 98 / 145 | 1.17 |
+| 1,500,000, three | 0.2.0 | 72 | 635 | 356 to 27,525 | 109 / 154 | 1.16 |
+| | 0.1.0 | 78 | 528 | 301 to 13,959 | 119 / 179 | 1.22 |
+
+A bare relay to two followers and back, with no disk and no protocol, had a p50 of 7 and a p99 of 22 at 300,000 messages/s, without its batching interval of 10 ms.
+The limit is the wait for cores and tunnels on the four hops of a record; see the [latency budget](latency-budget.md#what-a-redesign-can-gain).
+
+**Five minutes at 1.5 M messages/s with three groups and a replay** acknowledged 98% of the rate, but did not keep up. Only 14 load machines finished within 16 s, with a p99 of 4,760.
+Saturated machines were demoted 29 times, and stalls were not always hidden: their p99 was 2,580. Retention of 120 s overtook the slowest load machine's consumers.
+
+### A lost broker
+
+At 750,000 messages/s with one group, a broker was killed and never returned. Its neighbor's disk stalled 5, 17 and 29 s later. No check and no send failed.
+
+| Window | p99 of led / followed / other partitions |
+|---|---|
+| The 3 s after the kill; the longest produce gap was 987 | 639 / 553 / 144 |
+| The stalls | 75 / 120 / 108 |
+| Otherwise | 100 |
+
+### Replay
+
+With `--backlog 187GiB --replay-at 15s --replay-fetch-size 64KiB`, each load machine replays its share from a cold page cache, beside 120,000 messages/s.
+The comparison ran on a fifth of the machines, backlog and rate, with `f5abea52`; its replays were stopped after 85 s.
+
+| Brokers | System | MiB/s per load machine | p99 before | p99 in the replay |
+|---|---|---|---|---|
+| 60 | Runflat | 72; all 200 GB in 125 s | 54 | 80 |
+| 12 | Runflat | 71 | 49 | 61 |
+| | Kafka 4.4 | 66 | 368 | 324 |

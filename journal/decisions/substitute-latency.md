@@ -128,7 +128,7 @@ bin/runflat bench run --cpus 0-31 --brokers 6 --partitions 600 --rate 60000 --gr
 
 ## Stalls after a kill on sixty brokers
 
-[One run on the fleet](../../docs/reference/fleet.md#a-lost-broker) had stalls that were not hidden. **That did not recur on twelve brokers, and the cause is not established.**
+[One run on the fleet](measurements-before-0.4.0.md#a-lost-broker) had stalls that were not hidden. **That did not recur on twelve brokers, and the cause is not established.**
 They had 4 cores and 100 led partitions each. Three runs of `43dbb9b` and one later build, at 12,500 and 18,300 led messages/s per broker, had 16 stalls of a killed broker's
 neighbor. Their worst second had a p99 of 132 ms on the median shard, against 50 to 100 without a stall. Every replica had a substitute within a second, also while a second broker was demoted.
 

@@ -137,3 +137,27 @@ Pinning gains an eighth of the median. It is not in the product: a broker cannot
 ## The main job again
 
 Question for 60 brokers: does the balancer relieve the slow machines that set the p99, and does the replay now yield?
+
+These were new machines, with the same load. `b5a96286` has the balancer, the yielding replay and the cheaper requests. It ran first, and each version ran **once**. No check failed in the runs that finished.
+The relay had a p50 of 19 ms and a p99 of 9,100 on the median load machine.
+
+| Half; 90%; last | `51f54824` | `b5a96286` | The same for 200 s, without a replay |
+|---|---|---|---|
+| End to end, typical | 150; 2,130; 23,200 | 123; 303; 1,540 | 83; 130; 226 |
+| End to end, slowest 1% | 19,500; 34,600; 69,200 | 4,400; 33,200; 39,600 | 18,100; 54,300; 69,200 |
+| Until acknowledged, typical | 105; 183; 573 | 94; 152; 224 | 67; 86; 114 |
+| Until acknowledged, slowest 1% | 3,000; 14,500; 39,600 | 3,200; 5,600; 6,400 | 1,260; 4,100; 12,900 |
+| Commit, typical | 39; 74; 191 | 36; 63; 150 | 28; 42; 88 |
+| Wait for a Fetch, typical | 21; 68; 252 | 10; 26; 128 | 13; 34; 96 |
+| Broker cores, half: JVM; tunnels; host; idle | 1.30; 1.04; 0.43; 0.91 | 1.33; 1.08; 0.36; 0.99 | 1.18; 1.08; 0.42; 1.03 |
+| Cores that hosts took from load machines | 1.2; 3.1; 4.8 | 0.6; 2.6; 3.8 | 1.1; 2.8; 3.9 |
+| Replay, MiB/s on the median load machine | 94 | 62 | |
+| Brokers that led at most three partitions at the end | 10 | 13 | 8 |
+| The most that one broker led, MB/s; the mean is 26 | 37 | 43 | 39 |
+| Load machines that finished | 30 | 30 | 27 |
+
+- **The replay yields:** it is a third slower, and the wait for a Fetch is halved. The hosts also took less in that run, so the gain in latency cannot be attributed.
+- **The balancer is not shown to help.** It moves nothing until no broker has changed its health for 30 s, and demotions recur on such machines. The controllers' logs were collected too early to show what it did.
+- **Demotions may feed the overload.** A fifth of the brokers led nothing, among them several whose hosts took only 0.1 to 0.3 cores. Their neighbors then led up to 1.6 times the mean. The first three demotions of the last run came within 15 s of the brokers' start, as the clients connected.
+
+The next experiments are a run without demotions for delay, and one that sheds a slow broker's leaderships in steps while the balancer stays active. Both need hosts on which the relay keeps up.
