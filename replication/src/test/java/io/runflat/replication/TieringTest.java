@@ -12,8 +12,10 @@ import io.runflat.storage.LogConfig;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
+import io.runflat.storage.history.ProducerTable;
 import io.runflat.testkit.store.SimulatedObjectStore;
 import io.runflat.testkit.store.SimulatedObjectStore.Condition;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tiered partition with segments of 20 batches. */
 class TieringTest {
@@ -256,6 +259,51 @@ class TieringTest {
         cluster.scheduler.runForMs(2_000);
         assertThat(cluster.waitForResult(first.append(0, 7, 0, 0)).baseOffset).isZero();
         assertThat(first.getLog().getEndOffset()).isEqualTo(UNCACHED_COUNT);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The search for an expired producer's batches reads evicted offsets",
+            withExceptions = AssertionError.class)
+    void expiredProducerContinuesDuringAnOutage() {
+        cluster.waitForResult(first.append(0, 7, 0, 0));
+        commitRange(1, UNCACHED_COUNT);
+        waitForEviction(first, second, third);
+        ((ProducerTable) first.getLog().getProducerHistory()).expireProducers(Long.MAX_VALUE, Long.MAX_VALUE);
+        store.setCondition(Condition.DOWN);
+
+        assertThat(cluster.waitForResult(first.append(UNCACHED_COUNT, 7, 0, 1)).error)
+                .isEqualTo(PartitionError.NONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "ChunkCache drops an unread chunk after 10 s", withExceptions = AssertionError.class)
+    void readerWithLongIntervalsGetsEvictedRecords() {
+        commitRange(0, UNCACHED_COUNT);
+        waitForEviction(first, second, third);
+        List<ReadStatus> statuses = new ArrayList<>();
+
+        for (int fetchCount = 0; fetchCount < 3; fetchCount++) {
+            statuses.add(first.getPartition().read(0, 1, true, (_, _, _, _) -> {}));
+            cluster.scheduler.runForMs(15_000);
+        }
+
+        assertThat(statuses).contains(ReadStatus.OK);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A follower reads remote offsets only from the store",
+            withExceptions = AssertionError.class)
+    void rebuiltFollowerServesRecordsOfTheLeadersDiskDuringAnOutage() {
+        changeSetting("local.retention.ms", 3_600_000);
+        joinThirdAfter(() -> commitRange(0, 310));
+        cluster.incompleteReplicas = List.of(3);
+        cluster.commitIsr(1, 2, 3);
+        cluster.scheduler.runUntil(third.getLog().getRanges()::isComplete, 5_000);
+        store.setCondition(Condition.STALLED);
+
+        assertThat(third.readCommitted()).isEqualTo(listRange(0, 310));
     }
 
     @Test
