@@ -382,6 +382,73 @@ class RequestedMovesTest {
     }
 
     @Test
+    void reassignmentWithARequestedDirectoryCompletesAfterItsDestinationRestarts() {
+        storage.addBroker(1, null, 1_000, 1_000);
+        storage.addBroker(2, null, 1_000);
+        storage.addBroker(3, null, 1_000);
+        storage.addPartitions(1, 20, 3, 2);
+        storage.mibPerStep = 1;
+        storage.reassignPartition(0, 1, 2);
+        assertThat(storage.cluster.send(createDirectoryRequest()).outcomes()).containsExactly(Outcome.SUCCESS);
+        storage.runUntil(() -> storage.copyCount == 1);
+
+        restartBroker(1);
+
+        assertRelocationCompletes(1, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"restart before the return", "restart during the return", "cancellation"})
+    void relocationDoesNotEndOnTheTemporaryBroker(String event) {
+        storage.addBroker(1, "a", 1_000, 1_000);
+        storage.addBroker(2, "b", 1_000);
+        storage.addBroker(3, "b", 1_000);
+        storage.addPartitions(1, 20, 2, 1);
+        storage.mibPerStep = 1;
+        assertThat(storage.cluster.send(createDirectoryRequest()).outcomes()).containsExactly(Outcome.SUCCESS);
+        storage.runUntil(() -> storage.copyCount == (event.contains("before") ? 1 : 2));
+
+        if (event.equals("cancellation")) {
+            var cancellation = new AlterReassignmentsRequest.Reassignment(storage.partitionIds.getFirst(), null);
+            assertThat(storage.cluster
+                            .send(new AlterReassignmentsRequest(List.of(cancellation), true))
+                            .outcomes())
+                    .containsExactly(Outcome.SUCCESS);
+        } else {
+            restartBroker(1);
+        }
+
+        assertRelocationCompletes(2, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void relocationKeepsItsRackThroughARestart(boolean isRequested) {
+        storage.addBroker(1, "a", 1_000);
+        storage.addBroker(2, "b", 1_000);
+        storage.addBroker(3, "c", 1_000);
+        storage.addPartitions(isRequested ? 1 : 2, 20, 1, 2, 3);
+        storage.addBroker(1, "a", 1_000);
+        storage.mibPerStep = 1;
+        if (isRequested) {
+            assertThat(storage.cluster.send(createDirectoryRequest()).outcomes())
+                    .containsExactly(Outcome.SUCCESS);
+        } else {
+            storage.alterSetting(CLUSTER_DEFAULT, BrokerSetting.REBALANCE_ENABLE, "true");
+        }
+        storage.runUntil(() -> storage.copyCount == 1);
+        storage.alterSetting(CLUSTER_DEFAULT, BrokerSetting.REBALANCE_ENABLE, null);
+        storage.addBroker(4, "b", 1_000);
+
+        restartBroker(1);
+
+        storage.runUntil(this::hasNoDirectoryTarget);
+        assertThat(storage.listAssignments())
+                .allSatisfy(replicas -> assertThat(replicas).containsExactlyInAnyOrder(1, 2, 3));
+        assertThat(storage.countLogs(storage.getDirectory(1, 1))).isOne();
+    }
+
+    @Test
     void drainDuringARelocationKeepsTheReplicationFactor() {
         startRelocation(3);
         storage.startDrain(2);
@@ -418,6 +485,19 @@ class RequestedMovesTest {
                         .getFirst()
                         .error())
                 .isEqualTo(ControllerError.INVALID_REPLICA_ASSIGNMENT);
+    }
+
+    private void restartBroker(int brokerId) {
+        String rack = storage.cluster.getImage().brokers().get(brokerId).rack();
+        storage.cluster.crashBroker(brokerId);
+        storage.runIntervals(5);
+        storage.addBroker(brokerId, rack);
+    }
+
+    private void assertRelocationCompletes(Integer... expectedReplicas) {
+        storage.runUntil(this::hasNoDirectoryTarget);
+        assertThat(storage.listAssignments()).containsOnly(List.of(expectedReplicas));
+        assertThat(storage.getPartition(0).getDirectoryId(1)).isEqualTo(storage.getDirectory(1, 1).id);
     }
 
     private void startRelocation(int brokerCount) {

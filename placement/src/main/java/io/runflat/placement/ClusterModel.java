@@ -71,7 +71,7 @@ final class ClusterModel {
                     info, rackIndex, input.maxReplicaCounts().getOrDefault(info.id(), Long.MAX_VALUE), space);
             broker.ringIndex = ring.getBrokers().indexOf(info);
             broker.destination = broker.ringIndex != PlannedBroker.NO_INDEX
-                    && (broker.available || input.expectedBrokerIds().contains(broker.id));
+                    && (broker.available || input.isExpectedByRequest(broker.id));
             brokers.add(broker);
             brokersById.put(broker.id, broker);
             if (broker.destination) {
@@ -228,7 +228,7 @@ final class ClusterModel {
                 && broker.replicaCount < broker.maxReplicaCount
                 && !partition.targetReplicas.contains(broker.id)
                 && (!partition.info.replicas().contains(broker.id)
-                        || input.expectedBrokerIds().contains(broker.id)
+                        || input.isExpectedByRequest(broker.id)
                         || !ReassignmentPlanner.isUnwritable(input.image(), partition.info, broker.id));
     }
 

@@ -11,8 +11,9 @@ import java.util.Set;
  * Everything on which a plan depends, besides the load.
  *
  * @param placements replaces that of {@code image}
- * @param expectedBrokerIds the brokers that may get replicas although they are not healthy now, so that a restart or a
- *     stall costs neither the rack spread nor the balance. Such moves start once the broker is healthy
+ * @param expectedBrokerIds the brokers that keep their running moves, and may get those of a request, although they are
+ *     not healthy now, so that a restart or a stall costs neither the rack spread nor the balance. New moves start once
+ *     the broker is healthy
  * @param mode what may move besides the requested drains, rebalance and directories
  * @param unfinishedReasons those of the previous plan's moves that have not started. They continue to a closer balance
  *     than the one that starts them
@@ -33,4 +34,13 @@ public record PlanningInput(
         Set<PartitionId> restingPartitionIds,
         double minBrokerLoad,
         Map<Integer, Long> maxReplicaCounts,
-        int maxMoveCount) {}
+        int maxMoveCount) {
+    boolean hasRequest() {
+        return rebalancing || !drainedBrokerIds.isEmpty();
+    }
+
+    /** Returns whether a drain or a rebalance may plan new moves to {@code brokerId} during its outage. */
+    boolean isExpectedByRequest(int brokerId) {
+        return hasRequest() && expectedBrokerIds.contains(brokerId);
+    }
+}

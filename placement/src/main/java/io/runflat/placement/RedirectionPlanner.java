@@ -63,7 +63,9 @@ final class RedirectionPlanner {
     }
 
     private void replaceUnwritableDestination(PlannedPartition partition, int brokerId) {
-        boolean isExpected = input.expectedBrokerIds().contains(brokerId);
+        // An available broker has no grace period, so only a request waits for its unwritable directory.
+        boolean isExpected = input.expectedBrokerIds().contains(brokerId)
+                && (input.hasRequest() || !model.getBroker(brokerId).available);
         if (!isDrainMove(partition)) {
             // An expected broker keeps the moves of a rebalance, which would assign it as many others.
             if ((input.rebalancing() && isExpected) || cancelMove(partition)) {
@@ -81,14 +83,13 @@ final class RedirectionPlanner {
         }
     }
 
-    /** An operator's own reassignment is not. */
+    /** An operator's own reassignment is not, nor one that returns a pinned replica to its broker. */
     private boolean isRedirectable(PlannedPartition partition, int brokerId) {
         return partition.isDestination(brokerId)
                 && (!partition.pinned
                         || partition.relocating
                         || isDrainMove(partition)
-                        || !partition.info.addingReplicas().contains(brokerId)
-                        || input.placements().findDirectoryTarget(partition.id, brokerId) != null);
+                        || !partition.info.addingReplicas().contains(brokerId));
     }
 
     private boolean isDrainMove(PlannedPartition partition) {

@@ -169,6 +169,10 @@ public final class Balancer {
     public Outcome.Response alterReassignments(AlterReassignmentsRequest request, ClusterCapacity capacity) {
         List<PartitionId> partitionIds = new ArrayList<>();
         Outcome.Response response = RejectionException.collectOutcomes(request.reassignments(), reassignment -> {
+            if (reassignment.targetReplicas() == null
+                    && directoryMoves.isRestoringAssignment(reassignment.partitionId())) {
+                return;
+            }
             reassignments.alterReassignment(reassignment, request.allowReplicationFactorChange(), capacity);
             directoryMoves.handleReassignment(reassignment);
             partitionIds.add(reassignment.partitionId());
@@ -335,7 +339,7 @@ public final class Balancer {
                 environment.placementWidth(),
                 MoveRequests.listDrainedBrokers(overrides),
                 overrides.isRebalancing(),
-                MoveRequests.hasRequest(overrides) ? expectedIds : Set.of(),
+                expectedIds,
                 getEffectiveMode(nowMs),
                 unfinishedReasons,
                 Set.copyOf(restEndTimesMs.keySet()),

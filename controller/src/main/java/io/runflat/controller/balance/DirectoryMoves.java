@@ -81,13 +81,29 @@ final class DirectoryMoves {
                     ControllerError.INVALID_REPLICA_ASSIGNMENT,
                     "The partition has no replica to spare, and no other broker can hold it during the move");
         }
+        int replicationFactor = previous != null
+                        && (previous.requested()
+                                || relocation != null
+                                || partition.getOriginalReplicas().size() < previous.replicationFactor())
+                ? previous.replicationFactor()
+                : 0;
         writer.writeRecord(new DirectoryTarget(
-                partitionId,
-                brokerId,
-                directoryId,
-                /* requested= */ true,
-                relocation,
-                previous == null ? 0 : previous.replicationFactor()));
+                partitionId, brokerId, directoryId, /* requested= */ true, relocation, replicationFactor));
+    }
+
+    /**
+     * Returns whether the running reassignment replaces the temporary replica of a requested relocation. Its target is
+     * the assignment that a cancellation must restore. A request that has started no relocation has a replication
+     * factor of 0.
+     */
+    boolean isRestoringAssignment(PartitionId partitionId) {
+        PartitionInfo partition = EpochChecks.requirePartition(state, partitionId);
+        return state.getPlacements().getDirectoryTargets(partitionId).stream()
+                .anyMatch(target -> target.requested()
+                        && target.replicationFactor()
+                                == partition.getOriginalReplicas().size()
+                        && partition.addingReplicas().equals(List.of(target.brokerId()))
+                        && partition.targetReplicas().contains(target.brokerId()));
     }
 
     /** Called together with the start of {@code move}. */
@@ -183,13 +199,14 @@ final class DirectoryMoves {
         }
     }
 
+    /** No plan would repair a pinned assignment, so a requested relocation also returns to an unusable broker. */
     private void replaceTemporaryReplica(DirectoryTarget target, Relocation relocation, PartitionInfo partition) {
         List<Integer> brokerIds = new ArrayList<>(ReassignmentPlanner.getFinalReplicas(partition));
-        if (!isUsable(target)
+        if (!(target.requested() ? acceptsReplicas(target.brokerId()) : isUsable(target))
                 || brokerIds.contains(target.brokerId())
                 || !brokerIds.contains(relocation.temporaryBrokerId())) {
             writer.writeRecord(target.withRelocation(null));
-        } else if (hasAppliedRemoval(target)) {
+        } else if (!isUsable(target) || hasAppliedRemoval(target)) {
             CodeProbes.recordHit("controller.relocated_replica_restored");
             Collections.replaceAll(brokerIds, relocation.temporaryBrokerId(), target.brokerId());
             endRelocation(target, partition, brokerIds);
@@ -220,10 +237,12 @@ final class DirectoryMoves {
     }
 
     private boolean isUsable(DirectoryTarget target) {
-        BrokerInfo broker = state.findBroker(target.brokerId());
-        return broker != null
-                && broker.isHealthy(target.directoryId())
-                && !state.getBrokerOverrides().isCordoned(broker.id());
+        return acceptsReplicas(target.brokerId())
+                && state.getBroker(target.brokerId()).isHealthy(target.directoryId());
+    }
+
+    private boolean acceptsReplicas(int brokerId) {
+        return state.findBroker(brokerId) != null && !state.getBrokerOverrides().isCordoned(brokerId);
     }
 
     /** A broker that missed the removal would keep its log in the old directory. */
