@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the controller moves without a request, and what it leaves. */
 class AutomaticMovesTest {
@@ -60,6 +62,26 @@ class AutomaticMovesTest {
 
         assertThat(storage.getPartition(0).replicas()).containsExactly(2);
         assertThat(storage.copyCount).isOne();
+        assertNothingMoves();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countBalanceDoesNotUndoASpaceRelief(boolean isRebalancing) {
+        storage.addBroker(1, null, 100);
+        IntStream.rangeClosed(2, 4).forEach(brokerId -> storage.addBroker(brokerId, null, 1_000));
+        storage.addPartitions(3, 30, 1, 2, 3);
+        storage.addPartitions(6, 30, 2, 3, 4);
+        storage.runIntervals(6);
+
+        if (isRebalancing) {
+            storage.rebalanceCluster();
+        } else {
+            storage.releasePins();
+        }
+        storage.runIntervals(10);
+
+        assertThat(storage.countReplicas(1)).isEqualTo(2);
         assertNothingMoves();
     }
 

@@ -1,6 +1,7 @@
 package io.runflat.placement;
 
 import io.runflat.common.DirectoryId;
+import io.runflat.metadata.BalancerMode;
 import io.runflat.metadata.ReplicaCondition;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -135,7 +136,20 @@ final class CountPlanner {
                 && !model.addsRackConflict(partition, source.id, destination)
                 && model.canMoveReplica(partition, source.id)
                 && canReleaseSource(partition, source)
-                && model.hasSpace(partition, destination, /* isOptional= */ !model.input.rebalancing());
+                && model.hasSpace(partition, destination, /* isOptional= */ !model.input.rebalancing())
+                && !conflictsWithSpaceRelief(partition, destination);
+    }
+
+    /** Also applies to an existing replica, which needs no space to stay, but which a relief may just have removed. */
+    private boolean conflictsWithSpaceRelief(PlannedPartition partition, PlannedBroker destination) {
+        if (model.input.mode() != BalancerMode.ALL) {
+            return false;
+        }
+        double maxUse = model.input.rebalancing() ? DirectorySpace.HIGH_USE : DirectorySpace.TARGET_USE;
+        DirectorySpace current =
+                partition.info.replicas().contains(destination.id) ? model.findDirectory(partition, destination) : null;
+        return (current == null ? destination.directories : List.of(current))
+                .stream().allMatch(directory -> directory.exceedsUse(maxUse, partition.load.storedBytes()));
     }
 
     /** A writable source stays in the ISR, so its move does not complete, while fewer than k targets are writable. */
