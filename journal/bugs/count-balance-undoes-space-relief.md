@@ -7,4 +7,7 @@ because an existing replica needs no space. The net move was between two other b
 
 **Fix.** While relief is enabled, a move for counts must leave its directory within 75%, or 85% in a rebalance, also if the replica already exists there.
 
-**Test.** `AutomaticMovesTest.countBalanceDoesNotUndoASpaceRelief`.
+**A second cause** then showed on real processes. Small moves complete before the next report, so each plan saw the old use and removed more, until the directory was empty.
+A broker now gets further relief only after a report that follows its completed removals.
+
+**Tests.** In `AutomaticMovesTest`: `countBalanceDoesNotUndoASpaceRelief` and `completedReliefIsNotRepeatedBeforeTheNextReport`.

@@ -86,6 +86,25 @@ class AutomaticMovesTest {
     }
 
     @Test
+    void completedReliefIsNotRepeatedBeforeTheNextReport() {
+        storage.addBroker(1, null, 100);
+        storage.addBroker(2, null, 1_000);
+        storage.addPartitions(9, 10, 1);
+        storage.addPartitions(9, 10, 2);
+        storage.releasePins();
+        storage.runUntil(() -> storage.copyCount > 0);
+
+        storage.reporting = false;
+        storage.runIntervals(15);
+        assertThat(storage.countReplicas(1)).isGreaterThanOrEqualTo(7);
+        storage.reporting = true;
+        storage.runIntervals(10);
+
+        assertThat(storage.countReplicas(1)).isEqualTo(7);
+        assertThat(storage.copyCount).isEqualTo(2);
+    }
+
+    @Test
     void impossibleReliefIsReportedAndMovesNothing() {
         storage.addBroker(1, null, 100);
         storage.addBroker(2, null, 100);

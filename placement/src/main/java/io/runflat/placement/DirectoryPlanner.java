@@ -49,9 +49,14 @@ public final class DirectoryPlanner {
         });
     }
 
-    void planSpaceRelief() {
-        boolean isContinuing = model.input.unfinishedReasons().contains(Move.Reason.DISK_SPACE);
+    void planSpaceRelief(LoadTracker load) {
         for (PlannedBroker broker : model.brokers) {
+            if (load.hasUnreportedRemoval(broker.id)) {
+                load.postponedReliefBrokerIds.add(broker.id);
+                continue;
+            }
+            boolean isContinuing = load.postponedReliefBrokerIds.remove(broker.id)
+                    || model.input.unfinishedReasons().contains(Move.Reason.DISK_SPACE);
             for (DirectorySpace directory : broker.directories) {
                 boolean needsRelief = directory.highUseReportCount >= REQUIRED_HIGH_USE_REPORT_COUNT
                         && directory.exceedsUse(DirectorySpace.HIGH_USE, 0);

@@ -6,11 +6,14 @@ import io.runflat.common.TopicId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.LoadReport;
+import io.runflat.metadata.PartitionInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,9 @@ public final class LoadTracker {
 
     /** A replica whose move has started at {@code metadataVersion}. */
     record Addition(PartitionId partitionId, int brokerId, long metadataVersion) {}
+
+    /** A replica that a started move removes. */
+    private record Removal(PartitionId partitionId, int brokerId) {}
 
     /** {@code directories} and {@code copies} are those of the latest report. */
     record BrokerSpace(
@@ -51,6 +57,13 @@ public final class LoadTracker {
     /** Those that their broker's latest report precedes. */
     private final List<Addition> additions = new ArrayList<>();
 
+    private final List<Removal> runningRemovals = new ArrayList<>();
+    /** By broker ID, a metadata version that shows a completed removal, until a report has that version. */
+    private final Map<Integer, Long> unreportedRemovalVersions = new HashMap<>();
+
+    /** The brokers whose space relief continues after that report. */
+    final Set<Integer> postponedReliefBrokerIds = new HashSet<>();
+
     public LoadTracker(long reportIntervalMs) {
         this.windowMs = WINDOW_INTERVAL_COUNT * reportIntervalMs;
     }
@@ -70,6 +83,8 @@ public final class LoadTracker {
                 brokerId, new BrokerSpace(brokerEpoch, report.directories(), report.copies(), highUseCounts));
         additions.removeIf(
                 addition -> addition.brokerId() == brokerId && addition.metadataVersion() <= report.metadataVersion());
+        unreportedRemovalVersions.computeIfPresent(
+                brokerId, (_, version) -> version <= report.metadataVersion() ? null : version);
         for (LoadReport.Topic topic : report.topics()) {
             Map<Integer, History> histories = historiesByTopic.computeIfAbsent(topic.id(), _ -> new HashMap<>());
             for (LoadReport.Partition sample : topic.partitions()) {
@@ -101,6 +116,11 @@ public final class LoadTracker {
         move.getAddedReplicas().stream()
                 .filter(spacesByBroker::containsKey)
                 .forEach(brokerId -> additions.add(new Addition(move.partitionId(), brokerId, metadataVersion)));
+        if (move.reason() == Move.Reason.DISK_SPACE) {
+            move.replicas().stream()
+                    .filter(brokerId -> !move.targetReplicas().contains(brokerId))
+                    .forEach(brokerId -> runningRemovals.add(new Removal(move.partitionId(), brokerId)));
+        }
     }
 
     /** Forgets what {@code image} no longer has. */
@@ -109,6 +129,22 @@ public final class LoadTracker {
         weights.retainBrokers(image.brokers().keySet());
         spacesByBroker.keySet().retainAll(image.brokers().keySet());
         additions.removeIf(addition -> !image.brokers().containsKey(addition.brokerId()));
+        runningRemovals.removeIf(removal -> {
+            PartitionInfo partition = image.findPartition(removal.partitionId());
+            boolean hasEnded = partition == null
+                    || !partition.replicas().contains(removal.brokerId())
+                    || ReassignmentPlanner.getFinalReplicas(partition).contains(removal.brokerId());
+            if (hasEnded) {
+                unreportedRemovalVersions.put(removal.brokerId(), image.version());
+            }
+            return hasEnded;
+        });
+        unreportedRemovalVersions.keySet().retainAll(image.brokers().keySet());
+    }
+
+    /** Returns whether the broker's latest report may still count a replica that a space relief has removed. */
+    boolean hasUnreportedRemoval(int brokerId) {
+        return unreportedRemovalVersions.containsKey(brokerId);
     }
 
     IntFunction<PartitionLoad> getLoads(TopicId topicId) {

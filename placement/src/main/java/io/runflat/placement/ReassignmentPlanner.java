@@ -49,7 +49,7 @@ public final class ReassignmentPlanner {
             drains.planRackRepairs();
         }
         if (input.mode() == BalancerMode.ALL) {
-            directories.planSpaceRelief();
+            directories.planSpaceRelief(load);
         }
         boolean canBalanceReplicas = input.mode() == BalancerMode.ALL && hasStableCounts(model);
         if (input.rebalancing() || canBalanceReplicas) {
