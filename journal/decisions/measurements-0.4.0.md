@@ -77,3 +77,16 @@ The next runs were on `4186f65f` and `1ac781ac`, for 10 s after a warm-up of 20 
 | The same on 8 cores | 218,000, 522,000, 325,000; the generator limited the last two |
 
 The target of three times the capacity on 8 cores is not shown to be met.
+
+## With transactions, tiered storage and the balancer
+
+The versions alternated on an otherwise idle machine, with `--partitions 300 --cpus 0-31 --warm-up 20s --duration 10s --skip-read-back` and one stall of 2 s. The load used none of the first two features. No run had a violation.
+
+| Messages/s | Figure | `51f54824` | `38c9039e` |
+|---|---|---|---|
+| 25,000 | CPU, µs per message | 110, 89, 88 | 86, 87, 81 |
+| | p99 | 15.9, 10.9, 10.6 | 10.8, 10.7, 10.5 |
+| 75,000 | CPU, µs per message | 50, 40, 49 | 39, 35, 37 |
+| | p99 | 28, 25, 16 | 15, **57**, 17 |
+
+The features cost nothing that these runs show. The run with 57 ms had the lowest CPU time and a p50 of 11 ms instead of 7, which fits a saturated disk or a single saturated shard thread. Neither was checked.
