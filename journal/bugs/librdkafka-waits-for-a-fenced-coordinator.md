@@ -15,3 +15,5 @@ The first version counted from the request, so a slow response could put the clo
 
 **A case remains.** If the client replaces that connection meanwhile, the new one carries no request, and its broker cannot tell it from an idle producer's. One of ten copiers hung that way in the second round of the final version.
 The first version had no hang in eight rounds, but does not cover it either. The restarts of all nodes, repeated once with the same seed, left none of 24 producers hanging.
+
+**The close costs more than a reconnect.** A tester showed that each one raises librdkafka's reconnect backoff, so a producer that always waits there has commits of up to 6.8 s from about its seventh transaction. The close should depend on a broker having been fenced.

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drains, rebalances and directory changes on brokers with limited space. Nothing moves without a request. */
 class RequestedMovesTest {
@@ -485,6 +486,27 @@ class RequestedMovesTest {
                         .getFirst()
                         .error())
                 .isEqualTo(ControllerError.INVALID_REPLICA_ASSIGNMENT);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The operator's target is taken for the return of the relocated replica",
+            withExceptions = AssertionError.class)
+    void cancelsAReassignmentThatReplacedTheReturnOfARelocation() {
+        storage.addBroker(1, null, 1_000, 1_000);
+        storage.addBroker(2, null, 1_000);
+        storage.addBroker(3, null, 1_000);
+        storage.addPartitions(1, 20, 2, 1);
+        storage.mibPerStep = 1;
+        storage.cluster.send(createDirectoryRequest());
+        storage.runUntil(() -> storage.copyCount == 2);
+        storage.reassignPartition(0, 3, 1);
+
+        var cancellation = new AlterReassignmentsRequest.Reassignment(storage.partitionIds.getFirst(), null);
+        storage.cluster.send(new AlterReassignmentsRequest(List.of(cancellation), true));
+        storage.runUntil(() -> storage.getPartition(0).targetReplicas().isEmpty());
+
+        assertThat(storage.getPartition(0).replicas()).contains(2);
     }
 
     private void restartBroker(int brokerId) {

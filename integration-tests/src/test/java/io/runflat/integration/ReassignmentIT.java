@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -120,7 +121,15 @@ class ReassignmentIT {
                 .isEmpty();
 
         commands.runCommand(4, "broker", "drain", 3, "--throttle=1KiB", "--max-moves-per-broker=2", "--timeout=1s");
-        assertThat(admin.listPartitionReassignments().reassignments().get()).hasSizeBetween(1, 2);
+        // Starts are paced, and the move of a nearly empty offsets partition ends before the next one starts.
+        assertThat(Waits.waitUntil(JavaClients.TIMEOUT, () -> {
+                    Set<TopicPartition> partitions = listReassigningPartitions();
+                    assertThat(partitions).hasSizeLessThanOrEqualTo(2);
+                    return partitions.stream()
+                            .anyMatch(partition -> partition.topic().equals("drained"));
+                }))
+                .as("the drain continues after the command's exit")
+                .isTrue();
         commands.runCommand(0, "broker", "drain", 3);
         cluster.stopNode(3);
         commands.runCommand(0, "broker", "unregister", 3);
@@ -156,15 +165,18 @@ class ReassignmentIT {
         return values;
     }
 
+    private static Set<TopicPartition> listReassigningPartitions() {
+        return admin.listPartitionReassignments()
+                .reassignments()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join()
+                .keySet();
+    }
+
     private static void waitUntilReassigned() {
         assertThat(Waits.waitUntil(
-                        JavaClients.TIMEOUT,
-                        () -> admin.listPartitionReassignments()
-                                .reassignments()
-                                .toCompletionStage()
-                                .toCompletableFuture()
-                                .join()
-                                .isEmpty()))
+                        JavaClients.TIMEOUT, () -> listReassigningPartitions().isEmpty()))
                 .as("no reassignment is in progress")
                 .isTrue();
     }

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which connections a broker closes when a peer is unresponsive, and that this leaves no batch in doubt. */
 class MetadataRefreshTriggerTest {
@@ -94,6 +95,17 @@ class MetadataRefreshTriggerTest {
         }
 
         assertThat(client.isClosedWithin(1_200)).isEqualTo(isClosed);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The close does not depend on a fenced broker, and raises the client's reconnect backoff",
+            withExceptions = AssertionError.class)
+    void keepsTheIdleConnectionOfATransactionWhileNoBrokerHasFailed() {
+        sendSoftwareName("librdkafka");
+        client.callApi(new AddOffsetsToTxnRequestData(), 0, AddOffsetsToTxnResponseData.class);
+
+        assertThat(client.isClosedWithin(4_000)).isFalse();
     }
 
     private static void registerTransactionStubs(ApiRegistry registry) {
