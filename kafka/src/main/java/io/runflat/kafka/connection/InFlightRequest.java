@@ -162,9 +162,16 @@ public final class InFlightRequest implements RequestContext {
                 .chargeQuota(QuotaKey.Type.PRODUCER_BYTE_RATE, getClientId(), queuedResponse.getRequestSizeBytes());
     }
 
+    /** Attributes the bytes of record batches to this request's client ID and user. */
+    public void recordClientTraffic(int producedBytes, int fetchedBytes) {
+        String principal = connection.getSession().getPrincipal();
+        connection.getMetrics().getTraffic().recordClient(getClientId(), principal, producedBytes, fetchedBytes);
+    }
+
     /** Charges the records of a Fetch response to their quota, and returns its {@code throttle_time_ms}. */
     public int chargeFetchQuota(int recordBytes) {
         connection.getMetrics().recordFetchedBytes(recordBytes);
+        recordClientTraffic(0, recordBytes);
         return connection.getSession().chargeQuota(QuotaKey.Type.CONSUMER_BYTE_RATE, getClientId(), recordBytes);
     }
 

@@ -1,6 +1,7 @@
 package io.runflat.kafka.connection;
 
 import io.runflat.common.LatencyHistogram;
+import io.runflat.kafka.traffic.TrafficMeter;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -9,13 +10,14 @@ import java.util.function.BiConsumer;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
-/** The request statistics of a broker. Recording neither locks nor allocates. Thread-safe. */
+/** The request statistics of a broker. Recording neither waits for another request nor allocates. Thread-safe. */
 public final class RequestMetrics {
     private final Map<ApiKeys, LatencyHistogram> requestLatencies = new EnumMap<>(ApiKeys.class);
     private final Map<Errors, LongAdder> produceErrorCounts = new EnumMap<>(Errors.class);
     private final LatencyHistogram commitLatency = new LatencyHistogram();
     private final LongAdder producedBytes = new LongAdder();
     private final LongAdder fetchedBytes = new LongAdder();
+    private final TrafficMeter traffic = new TrafficMeter();
 
     public RequestMetrics() {
         for (ApiKeys key : ApiKeys.values()) {
@@ -65,6 +67,14 @@ public final class RequestMetrics {
                 visitor.accept(error.name(), count.sum());
             }
         });
+    }
+
+    public TrafficMeter getTraffic() {
+        return traffic;
+    }
+
+    public LatencyHistogram getProduceLatency() {
+        return Objects.requireNonNull(requestLatencies.get(ApiKeys.PRODUCE));
     }
 
     public LatencyHistogram getCommitLatency() {

@@ -1,5 +1,6 @@
 package io.runflat.kafka.fetch;
 
+import io.runflat.common.PartitionId;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.connection.InFlightRequest;
 import io.runflat.kafka.protocol.LeaderHint;
@@ -9,6 +10,7 @@ import io.runflat.replication.Shards;
 import java.util.Collection;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Builds one response. A full response lists every partition, and an incremental one those that changed. */
 final class FetchResponseBuilder {
@@ -71,10 +73,20 @@ final class FetchResponseBuilder {
                     adaptError(partition, result, session.getRackRouter().getClientRack());
                 }
                 response.addResult(partition.getTopic(), result);
+                recordTraffic(partition.getPartitionId(), result.records);
             }
         }
         response.setThrottleTimeMs(context.chargeFetchQuota(response.getRecordBytes()));
         context.writeResponse(response);
+    }
+
+    private void recordTraffic(@Nullable PartitionId partitionId, @Nullable BufferedRecords records) {
+        if (partitionId != null && records != null) {
+            context.getConnection()
+                    .getMetrics()
+                    .getTraffic()
+                    .recordTopic(partitionId.topicId(), 0, records.getSizeBytes());
+        }
     }
 
     private boolean isReadable(TopicReference topic, Permissions permissions) {

@@ -49,6 +49,7 @@ final class ProducePipeline {
         Permissions permissions = request.getPermissions();
         ByteBuf frame = request.getFrame();
         int recordsOrdinal = 0;
+        int requestBytes = 0;
         for (TopicProduceData topicData : data.topicData()) {
             TopicReference reference = new TopicReference(topicData.name(), topicData.topicId());
             TopicInfo topic = reference.findTopic(connection.getShard().getImage());
@@ -59,10 +60,12 @@ final class ProducePipeline {
                     ? RecordRules.NONE
                     : RecordRules.createRules(topic.config(), request.getLoop().getClock());
             response.addTopic(reference, topicData.partitionData().size());
+            int topicBytes = 0;
             for (PartitionProduceData partitionData : topicData.partitionData()) {
                 boolean hasRecords = partitionData.records() != null;
                 int index = hasRecords ? request.getRecordsIndex(recordsOrdinal) : 0;
                 int length = hasRecords ? request.getRecordsLength(recordsOrdinal++) : 0;
+                topicBytes += length;
                 PartitionId partitionId = Partitions.findPartitionId(topic, partitionData.index());
                 if (operation.isThrottled()
                         && operation.getTiming().reversesRetries()
@@ -86,7 +89,12 @@ final class ProducePipeline {
                             .addBatch(partitionId, topic.config(), rules, frame, index, length, earlier));
                 }
             }
+            if (topic != null && !topicError.isFailure()) {
+                operation.getMetrics().getTraffic().recordTopic(topic.id(), topicBytes, 0);
+            }
+            requestBytes += topicBytes;
         }
+        request.recordClientTraffic(requestBytes, 0);
         submitAppends(operation, appends);
     }
 

@@ -350,7 +350,7 @@ public final class ClientSession {
         this.principal = principal;
     }
 
-    private String getPrincipal() {
+    public String getPrincipal() {
         return Objects.requireNonNull(principal, "The client is not authenticated");
     }
 
