@@ -78,6 +78,15 @@ public final class Units {
         return String.format(Locale.ROOT, millis < 100 ? "%.1f" : "%,.0f", millis);
     }
 
+    /** Uses the largest binary unit, up to GiB, of which {@code byteCount} has at least one. */
+    public static String formatBytes(long byteCount) {
+        if (byteCount < 1024) {
+            return byteCount + " B";
+        }
+        String unit = byteCount >= GIB ? "GiB" : byteCount >= MIB ? "MiB" : "KiB";
+        return String.format(Locale.ROOT, "%.1f %s", (double) byteCount / BYTES_BY_UNIT.getOrDefault(unit, 1L), unit);
+    }
+
     public static String formatCount(double count) {
         return String.format(Locale.ROOT, "%,.0f", count);
     }

@@ -32,7 +32,8 @@ record BackfillReport(
     record Replica(String topic, int partition, int brokerId, long remainingBytes) {
         @Override
         public String toString() {
-            return "%s-%d on broker %d: %s left".formatted(topic, partition, brokerId, formatBytes(remainingBytes));
+            return "%s-%d on broker %d: %s left"
+                    .formatted(topic, partition, brokerId, Units.formatBytes(remainingBytes));
         }
     }
 
@@ -84,15 +85,9 @@ record BackfillReport(
         return List.of(
                 brokerId,
                 replicas.size(),
-                formatBytes(remainingBytes),
-                formatBytes(bytesPerSecond) + "/s",
+                Units.formatBytes(remainingBytes),
+                Units.formatBytes(bytesPerSecond) + "/s",
                 remainingSeconds == null ? "unknown" : formatDuration(Duration.ofSeconds(remainingSeconds)));
-    }
-
-    private static String formatBytes(long byteCount) {
-        return byteCount >= Units.GIB
-                ? String.format(Locale.ROOT, "%.1f GiB", (double) byteCount / Units.GIB)
-                : String.format(Locale.ROOT, "%.1f MiB", (double) byteCount / Units.MIB);
     }
 
     private static String formatDuration(Duration duration) {

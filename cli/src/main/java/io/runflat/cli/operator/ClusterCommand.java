@@ -12,6 +12,7 @@ import picocli.CommandLine.Mixin;
         subcommands = {
             LocalClusterCommands.Start.class,
             StatusCommand.class,
+            TopCommand.class,
             RebalanceCommand.class,
             LocalClusterCommands.Stop.class
         })

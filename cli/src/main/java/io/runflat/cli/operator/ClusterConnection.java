@@ -20,6 +20,8 @@ import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.status.BrokerStatus;
+import io.runflat.server.status.BrokerActivity;
+import io.runflat.server.status.BrokerQuery;
 import io.runflat.transport.Transport;
 import io.runflat.transport.netty.NettyEventLoop;
 import io.runflat.transport.netty.NettyTransport;
@@ -214,7 +216,12 @@ final class ClusterConnection implements AutoCloseable {
 
     /** The result lacks the brokers that cannot be reached. */
     Map<Integer, BrokerStatus> readBrokerStatuses(Collection<BrokerInfo> brokers) {
-        return BrokerStatusQuery.queryBrokers(brokers, loop, transport);
+        return BrokerQuery.createStatusQuery().queryBrokers(brokers, loop, transport);
+    }
+
+    /** The result lacks the brokers that cannot be reached. */
+    Map<Integer, BrokerActivity> readBrokerActivities(Collection<BrokerInfo> brokers) {
+        return BrokerQuery.createActivityQuery(new BrokerActivity.Request()).queryBrokers(brokers, loop, transport);
     }
 
     /** Deletes the setting if {@code value} is null. */

@@ -10,6 +10,7 @@ import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.lifecycle.BrokerIdentity;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicSetting;
+import io.runflat.metadata.security.AclSet;
 import io.runflat.objectstore.BlockingObjectStore;
 import io.runflat.replication.shard.ReplicaManager;
 import io.runflat.server.node.BrokerNodeConfig;
@@ -104,6 +105,12 @@ public final class NodeConfig {
 
     public int getMaxMetricSeriesCount() {
         return values.getValue(Settings.METRICS_MAX_SERIES);
+    }
+
+    /** Returns whether the metrics listener, which has no authentication, may show client IDs and user names. */
+    public boolean exposesClientNames(AclSet acls) {
+        return values.findValue(Settings.METRICS_EXPOSE_CLIENT_NAMES)
+                .orElse(!getSecurity().getClientConfig().isAuthorizing(acls));
     }
 
     public Optional<Path> findFaultControlFile() {

@@ -98,7 +98,13 @@ final class Settings {
             BROKER,
             createIntRange(0, 1_000_000),
             10_000,
-            "The largest number of series of each metric that has a topic, partition or group label.");
+            "The largest number of series of each metric that has a topic, partition, group, client ID or user label.");
+    static final Setting<Boolean> METRICS_EXPOSE_CLIENT_NAMES = define(
+            "metrics.expose.client.names",
+            BROKER,
+            ValueFormat.BOOLEAN,
+            null,
+            "Whether `metrics.listener` shows client IDs and user names. Default: only while ACLs are off.");
     static final Setting<Path> FAULT_INJECTION_CONTROL_FILE = define(
             "fault.injection.control.file",
             null,

@@ -56,6 +56,15 @@ enum Metric {
     PRODUCE_ERRORS_TOTAL(BROKER, COUNTER, "Batches that were answered with an error.", "error"),
     PRODUCED_BYTES_TOTAL(BROKER, COUNTER, "Bytes of acknowledged batches."),
     FETCHED_BYTES_TOTAL(BROKER, COUNTER, "Bytes of batches in Fetch responses."),
+    TOPIC_BYTES_TOTAL(
+            BROKER,
+            COUNTER,
+            "Bytes of batches in `produce` requests and `fetch` responses, for the [busiest](#who-causes-the-load) topics.",
+            "topic",
+            "direction"),
+    CLIENT_BYTES_TOTAL(BROKER, COUNTER, "The same by client ID.", "client_id", "direction"),
+    USER_BYTES_TOTAL(BROKER, COUNTER, "The same by user.", "user", "direction"),
+    UNATTRIBUTED_BYTES_TOTAL(BROKER, COUNTER, "Bytes that no series with that `label` includes.", "label", "direction"),
     AUTHORIZATION_DENIALS_TOTAL(BROKER, COUNTER, "Operations that the ACLs denied. Each is also logged."),
     CLIENT_CONNECTIONS(BROKER, GAUGE, "Open client connections."),
     QUEUE_USED_BYTES(

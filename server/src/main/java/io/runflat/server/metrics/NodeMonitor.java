@@ -90,6 +90,7 @@ public final class NodeMonitor {
         BrokerMetrics metrics = new BrokerMetrics(config, node, kafkaServer);
         roleReadinessProblem = metrics::findReadinessProblem;
         collector.addSource(metrics);
+        collector.addSource(new TrafficMetrics(config, node, kafkaServer));
         collector.addSource(
                 new PartitionMetrics(node.getShards(), node.getGroupCoordinators(), config.getMaxMetricSeriesCount()));
     }

@@ -15,6 +15,7 @@ import io.runflat.objectstore.BlockingObjectStore;
 import io.runflat.objectstore.PooledObjectStore;
 import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.server.config.NodeConfig;
+import io.runflat.server.metrics.ActivityReporter;
 import io.runflat.server.node.BrokerEnvironment;
 import io.runflat.server.node.BrokerNode;
 import io.runflat.server.node.BrokerNodeConfig;
@@ -91,6 +92,7 @@ final class BrokerProcess extends NodeProcess {
                 .getPeerMonitor()
                 .setClientBytesSupplier(() -> requests.getProducedBytes() + requests.getFetchedBytes());
         node.getLifecycle().getPeerMonitor().setShardCpuSupplier(shardLoops.getFirst()::getMeanGroupCpuNanos);
+        new ActivityReporter(node, kafkaServer).registerService(transport, controlLoop);
         Components started = new Components(node, kafkaServer);
         monitor.ifPresent(metrics -> {
             metrics.addAllocator("log", logAllocator);
