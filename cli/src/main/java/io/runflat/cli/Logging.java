@@ -3,7 +3,10 @@ package io.runflat.cli;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
+import io.runflat.common.Clock;
+import io.runflat.common.audit.AuditLog;
 import java.io.PrintStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Configures Logback in code, which starts faster than a configuration file. */
@@ -11,7 +14,19 @@ final class Logging {
     private static final String LEVEL_PROPERTY = "runflat.log.level";
     private static final int QUEUE_CAPACITY = 8_192;
 
+    private static final long AUDIT_QUEUE_BYTES = 16 << 20;
+
+    private static volatile @Nullable AuditWriter auditWriter;
+
     private Logging() {}
+
+    /** Audit events share standard output with the node's log, where only their lines start with a brace. */
+    static void startAuditLog(int nodeId) {
+        AuditWriter writer = new AuditWriter(System.out, nodeId, AUDIT_QUEUE_BYTES, Clock.SYSTEM);
+        writer.start();
+        auditWriter = writer;
+        AuditLog.setSink(writer);
+    }
 
     /** Standard output belongs to the command's result. */
     static void configureForTool() {
@@ -26,6 +41,10 @@ final class Logging {
 
     /** Waits a bounded time for the queued lines. */
     static void flushAndStop() {
+        AuditWriter writer = auditWriter;
+        if (writer != null) {
+            writer.close();
+        }
         getContext().stop();
     }
 

@@ -72,6 +72,7 @@ final class ServerCommand implements Callable<Integer> {
             return ExitCode.OK;
         }
         Logging.configureForNode(LOG.getName());
+        Logging.startAuditLog(config.getNodeId());
         LOG.info(
                 "Starting Runflat {} on {} cores and {} MiB as {}",
                 VersionProvider.readVersion(),

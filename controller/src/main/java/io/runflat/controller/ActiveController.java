@@ -42,6 +42,7 @@ import io.runflat.controller.admin.SecurityControl;
 import io.runflat.controller.admin.TopicConfigControl;
 import io.runflat.controller.admin.TopicControl;
 import io.runflat.controller.admin.TopicTombstones;
+import io.runflat.controller.audit.ChangeAuditor;
 import io.runflat.controller.balance.Balancer;
 import io.runflat.controller.broker.BrokerControl;
 import io.runflat.controller.broker.BrokerProber;
@@ -62,6 +63,7 @@ import io.runflat.metadata.MetadataState;
 import io.runflat.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -356,7 +358,11 @@ final class ActiveController {
                     }
                     long recordCount = writer.getRecordCount();
                     long changeCount = writer.getChangeCount();
-                    Supplier<@Nullable R> result = handler.apply(request);
+                    Supplier<@Nullable R> result = ChangeAuditor.auditChanges(
+                            writer,
+                            Objects.requireNonNullElse(stamp.caller(), responder.getPeer()),
+                            request,
+                            () -> handler.apply(request));
                     if (writer.getChangeCount() > changeCount
                             && !access.changedIds().isEmpty()) {
                         resourceVersions.recordChange(access.changedIds(), writer.getWrittenVersion());

@@ -14,6 +14,7 @@ import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ControllerStatus;
 import io.runflat.control.protocol.ControllerStatus.HistoryRejection;
 import io.runflat.control.protocol.Heartbeat;
+import io.runflat.controller.audit.AuditedResponder;
 import io.runflat.controller.broker.ClusterVersionControl;
 import io.runflat.controller.service.ControllerResponder;
 import io.runflat.controller.service.HeartbeatService;
@@ -98,7 +99,10 @@ public final class Controller {
         this.witnesses = new WitnessTracker(committed, log, loop.getClock());
         this.status = createStatus(ControllerStatus.Role.STANDBY);
         this.heartbeats = new HeartbeatService(this::respondToHeartbeat, this::handleHeartbeatDisconnect);
-        this.requests = new RequestService(loop, feed, this::handleRequest);
+        this.requests = new RequestService(
+                loop,
+                feed,
+                (request, responder) -> handleRequest(request, AuditedResponder.wrapResponder(request, responder)));
     }
 
     /** Registers the services and starts the log. Thread-safe. */

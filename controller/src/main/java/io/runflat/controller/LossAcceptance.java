@@ -1,6 +1,9 @@
 package io.runflat.controller;
 
 import io.runflat.common.TransactionalProducerIds;
+import io.runflat.common.audit.AuditEvent;
+import io.runflat.common.audit.AuditLog;
+import io.runflat.common.audit.Caller;
 import io.runflat.control.log.CommittedMetadata;
 import io.runflat.control.log.MetadataWriter;
 import io.runflat.control.log.VersionStamp;
@@ -65,6 +68,13 @@ final class LossAcceptance {
                 writer.getCommittedVersion(),
                 config.acceptedLossVersion(),
                 BrokerSetting.RETAIN_UNASSIGNED_LOGS.getName());
+        AuditLog.recordChange(new AuditEvent("change", Caller.PROPERTIES_FILE)
+                .addField("api", "AcceptMetadataLoss")
+                .addField("outcome", "accepted")
+                .addField("resourceType", "metadata-version")
+                .addField("old", writer.getCommittedVersion())
+                .addField("new", config.acceptedLossVersion())
+                .addField("expectedBrokerIds", config.acceptedLossBrokerIds()));
         MetadataState state = writer.getState();
         ClusterVersionControl.raiseVersion(writer, ClusterVersion.OPERATOR_CHOICES);
         writer.writeRecord(new MetadataRecord.ExpectedBrokers(config.acceptedLossBrokerIds().stream()

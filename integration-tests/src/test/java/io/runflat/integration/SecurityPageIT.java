@@ -56,12 +56,12 @@ class SecurityPageIT {
         try (var controller = new ExternalCommand(directory, launcher, "server", "controller.properties");
                 var broker = new ExternalCommand(directory, launcher, "server", "broker.properties")) {
             assertThat(runScript(scripts.get(1))).endsWith("invoice\n");
-            assertThat(broker.readOutput()).doesNotContain("Denied");
+            assertThat(broker.readOutput()).doesNotContain("\"denial\"");
             assertThat(broker.readErrors() + controller.readErrors()).doesNotContain("warning");
 
             runScript(
                     scripts.get(1).substring(scripts.get(1).indexOf("BILLING=")) + "! kcat $BILLING -C -e -t payroll");
-            assertThat(broker.readOutput()).contains("Denied DESCRIBE on TOPIC payroll to User:billing");
+            assertThat(broker.readOutput()).containsPattern("\"denial\".*\"User:billing\".*\"DESCRIBE\".*\"payroll\"");
         }
     }
 

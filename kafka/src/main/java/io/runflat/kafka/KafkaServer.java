@@ -7,6 +7,7 @@ import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.runflat.common.Clock;
 import io.runflat.common.EventLoop;
 import io.runflat.common.SocketPollTracker;
+import io.runflat.common.audit.AuditLog;
 import io.runflat.kafka.admin.AclApis;
 import io.runflat.kafka.admin.AlterConfigsApis;
 import io.runflat.kafka.admin.ClientControllerChannel;
@@ -162,6 +163,11 @@ public final class KafkaServer implements AutoCloseable {
         ClientSession session =
                 security.createSession(channel, listenerName, shard.getLoop().getClock());
         if (session == null) {
+            AuditLog.recordRejectedPeer(
+                    "TlsHandshake",
+                    null,
+                    channel.remoteAddress(),
+                    "ssl.principal.mapping.rules has no rule for " + TlsContext.findPeerSubject(channel));
             LOG.info(
                     "Closing the connection from {}: ssl.principal.mapping.rules has no rule for {}",
                     channel.remoteAddress(),

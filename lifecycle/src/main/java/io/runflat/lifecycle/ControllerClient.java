@@ -209,7 +209,8 @@ public final class ControllerClient implements ControllerChannel {
                     selection.formationId(),
                     member.getKnownVersion(),
                     call.request,
-                    origin == null ? null : computeAge(origin)));
+                    origin == null ? null : computeAge(origin),
+                    origin == null ? null : origin.caller()));
         }
     }
 

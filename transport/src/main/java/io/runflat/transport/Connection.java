@@ -1,6 +1,7 @@
 package io.runflat.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.audit.Caller;
 
 /** An ordered stream of messages in each direction. The peer receives a prefix of what was sent. */
 public interface Connection {
@@ -28,6 +29,11 @@ public interface Connection {
 
     /** The highest cluster version that the accepting node supports. Valid once the connection is established. */
     int getAcceptorClusterVersion();
+
+    /** The node or operator that has opened an accepted connection. */
+    default Caller getPeer() {
+        return new Caller(Caller.ANONYMOUS_PRINCIPAL, null, null);
+    }
 
     /** Idempotent. The local listener gets no further callback. */
     void close();

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,7 @@ public final class MetadataWriter {
     private boolean entryRequired;
     private long changeCount;
     private List<AdminChange> adminChanges = new ArrayList<>();
+    private @Nullable Consumer<MetadataRecord> observer;
     private boolean closed;
 
     /** {@code branchId} must be the same for all writers of {@code term}. */
@@ -59,6 +62,9 @@ public final class MetadataWriter {
     }
 
     public void writeRecord(MetadataRecord record) {
+        if (observer != null) {
+            observer.accept(record);
+        }
         state.applyRecord(record);
         advanceVersion();
         // The earlier index keeps the new partitions of a topic in ascending order.
@@ -71,6 +77,16 @@ public final class MetadataWriter {
             batch.set(earlierIndex, record);
         }
         recordCount++;
+    }
+
+    /** Runs {@code action}, and passes each record that it writes to {@code recordObserver} before applying it. */
+    public <R> R observeRecords(Consumer<MetadataRecord> recordObserver, Supplier<R> action) {
+        observer = recordObserver;
+        try {
+            return action.get();
+        } finally {
+            observer = null;
+        }
     }
 
     /** Gives the current event a version of its own, even if it writes no record. */

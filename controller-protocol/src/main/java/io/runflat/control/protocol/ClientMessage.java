@@ -1,6 +1,7 @@
 package io.runflat.control.protocol;
 
 import io.runflat.common.WireTag;
+import io.runflat.common.audit.Caller;
 import io.runflat.common.codec.MessageCodec;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ public sealed interface ClientMessage {
      * @param knownVersion the highest metadata version that the sender has seen. A forwarding broker has compared the
      *     request with the admin changes up to it
      * @param age null unless a broker forwards a client's request, and from releases up to 0.2.0
+     * @param caller the client of a forwarded request, for the audit log; null from releases up to 0.3.0
      */
     @WireTag(1)
     record Request(
@@ -19,8 +21,18 @@ public sealed interface ClientMessage {
             long formationId,
             long knownVersion,
             ControllerRequest<?> body,
-            @Nullable RequestAge age)
-            implements ClientMessage {}
+            @Nullable RequestAge age,
+            @Nullable Caller caller)
+            implements ClientMessage {
+        public Request(
+                long correlationId,
+                long formationId,
+                long knownVersion,
+                ControllerRequest<?> body,
+                @Nullable RequestAge age) {
+            this(correlationId, formationId, knownVersion, body, age, null);
+        }
+    }
 
     /**
      * The bounds of the time since a client's request reached the forwarding broker's socket.

@@ -1,8 +1,10 @@
 package io.runflat.control.protocol;
 
 import io.runflat.common.SocketPollTracker;
+import io.runflat.common.audit.Caller;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The connection and the age of a Kafka request that carries no epoch. All times are monotonic. The client sent the
@@ -16,6 +18,7 @@ import java.util.function.BooleanSupplier;
  * @param connectionId unique in the cluster
  * @param isConnected whether the client may still wait for the response. Thread-safe.
  * @param probe starts a TCP probe of the client, and returns whether it was acknowledged. Thread-safe.
+ * @param caller for the audit log
  */
 public record RequestOrigin(
         long readTimeNanos,
@@ -24,11 +27,23 @@ public record RequestOrigin(
         long minSendTimeNanos,
         long connectionId,
         BooleanSupplier isConnected,
-        BooleanSupplier probe) {
+        BooleanSupplier probe,
+        @Nullable Caller caller) {
     public static final long CONFIRMATION_POLL_MS = 10;
 
     /** Covers a round trip and one retransmission of the close. */
     private static final long MAX_CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    public RequestOrigin(
+            long readTimeNanos,
+            ArrivalInterval arrival,
+            long idleTimeNanos,
+            long minSendTimeNanos,
+            long connectionId,
+            BooleanSupplier isConnected,
+            BooleanSupplier probe) {
+        this(readTimeNanos, arrival, idleTimeNanos, minSendTimeNanos, connectionId, isConnected, probe, null);
+    }
 
     /**
      * Returns the time after which another request may follow this one's timeout, and so must not be overwritten by it.
@@ -63,7 +78,8 @@ public record RequestOrigin(
     public RequestOrigin raiseMinSendTime(long timeNanos) {
         return timeNanos <= minSendTimeNanos
                 ? this
-                : new RequestOrigin(readTimeNanos, arrival, idleTimeNanos, timeNanos, connectionId, isConnected, probe);
+                : new RequestOrigin(
+                        readTimeNanos, arrival, idleTimeNanos, timeNanos, connectionId, isConnected, probe, caller);
     }
 
     public static long computeCloseDeadlineNanos(long readTimeNanos, long idleTimeNanos) {

@@ -2,6 +2,7 @@ package io.runflat.controller.service;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
+import io.runflat.common.audit.Caller;
 import io.runflat.control.protocol.ClientMessage;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ControllerMessage;
@@ -165,6 +166,11 @@ public final class RequestService {
     }
 
     private record ClientResponder(Client client, long correlationId) implements ControllerResponder {
+        @Override
+        public Caller getPeer() {
+            return client.connection.getPeer();
+        }
+
         /** Sends the metadata first, so a subscriber usually has the effect of a request before the response. */
         @Override
         public void sendResponse(byte[] body) {

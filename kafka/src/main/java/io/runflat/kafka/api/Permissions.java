@@ -20,8 +20,6 @@ import io.runflat.metadata.security.ResourcePattern;
 import io.runflat.metadata.security.ResourceType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * What one client may do under one version of the ACLs. It retains them, so it must not outlive a request. Immutable.
@@ -30,7 +28,6 @@ public final class Permissions {
     /** For a super user, and for everyone while authorization is off. */
     public static final Permissions UNRESTRICTED = new Permissions(null, "", "", false);
 
-    private static final Logger LOG = LoggerFactory.getLogger(Permissions.class);
     private static final int TOPIC_OPERATIONS =
             AclOperation.encodeSet(READ, WRITE, CREATE, DELETE, ALTER, DESCRIBE, DESCRIBE_CONFIGS, ALTER_CONFIGS);
     private static final int GROUP_OPERATIONS =
@@ -44,6 +41,13 @@ public final class Permissions {
     /** Under one version of the ACLs, equal subjects have equal permissions. */
     public record Subject(String principal, String host) {}
 
+    /** Called for each denial of an {@code isAllowed} method. */
+    @FunctionalInterface
+    public interface DenialListener {
+        void onDenial(AclOperation operation, ResourceType type, String name);
+    }
+
+    private final @Nullable DenialListener denialListener;
     private final @Nullable AclSet acls;
     private final String principal;
     private final String host;
@@ -51,6 +55,16 @@ public final class Permissions {
 
     /** A null {@code acls} allows everything. */
     public Permissions(@Nullable AclSet acls, String principal, String host, boolean allowIfNoAcl) {
+        this(acls, principal, host, allowIfNoAcl, null);
+    }
+
+    private Permissions(
+            @Nullable AclSet acls,
+            String principal,
+            String host,
+            boolean allowIfNoAcl,
+            @Nullable DenialListener denialListener) {
+        this.denialListener = denialListener;
         this.acls = acls;
         this.principal = principal;
         this.host = host;
@@ -60,6 +74,10 @@ public final class Permissions {
     /** Denies everything, for a session whose credential was deleted. */
     public static Permissions createRevoked(String principal, String host) {
         return new Permissions(NO_ACLS, principal, host, /* allowIfNoAcl= */ false);
+    }
+
+    public Permissions withDenialListener(DenialListener listener) {
+        return acls == null ? this : new Permissions(acls, principal, host, allowIfNoAcl, listener);
     }
 
     /** If true, denials do not reflect the subject's ACLs, and must not reach a client. */
@@ -158,7 +176,9 @@ public final class Permissions {
         boolean isAllowed = (allowedOperations & operation.getBit()) != 0;
         if (!isAllowed) {
             CodeProbes.recordHit("kafka.authorization_denied");
-            LOG.info("Denied {} on {} {} to {} from {}", operation, type, name, principal, host);
+            if (denialListener != null) {
+                denialListener.onDenial(operation, type, name);
+            }
         }
         return isAllowed;
     }

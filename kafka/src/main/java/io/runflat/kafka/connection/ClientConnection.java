@@ -6,7 +6,9 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundInvoker;
 import io.runflat.common.Clock;
 import io.runflat.common.SocketPollTracker;
+import io.runflat.common.audit.Caller;
 import io.runflat.control.protocol.ArrivalInterval;
+import io.runflat.kafka.audit.AuditSelector;
 import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.kafka.memory.ClientMemory.Pool;
 import io.runflat.kafka.memory.HeldBatchMemory;
@@ -18,6 +20,7 @@ import io.runflat.replication.Shard;
 import io.runflat.transport.netty.SocketStatistics;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +45,8 @@ public final class ClientConnection {
     private final InputArrivals arrivals = new InputArrivals();
     private final SocketBacklog backlog;
     private final long connectionId;
+    private final AuditSelector auditSelector = new AuditSelector();
+    private final String address;
     private volatile boolean hasJoinedGroup;
 
     private Runnable closeListener = () -> {};
@@ -61,6 +66,7 @@ public final class ClientConnection {
             ClientSession session,
             RequestMetrics metrics) {
         this.channel = channel;
+        this.address = Caller.formatAddress(channel.remoteAddress());
         this.listenerName = listenerName;
         this.shard = shard;
         this.limits = limits;
@@ -256,6 +262,15 @@ public final class ClientConnection {
         if (apiKey == ApiKeys.JOIN_GROUP) {
             hasJoinedGroup = true;
         }
+    }
+
+    /** Thread-safe. */
+    Caller createCaller(@Nullable String clientId) {
+        return new Caller(getSession().findPrincipal(), address, clientId);
+    }
+
+    AuditSelector getAuditSelector() {
+        return auditSelector;
     }
 
     /** Thread-safe. */

@@ -4,14 +4,19 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.runflat.common.EventLoop;
+import io.runflat.common.audit.AuditEvent;
+import io.runflat.common.audit.AuditLog;
 import io.runflat.control.protocol.ArrivalInterval;
 import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.audit.AuditedRequest;
 import io.runflat.kafka.codec.BodyWriter;
 import io.runflat.kafka.codec.RequestDecoder;
 import io.runflat.kafka.protocol.ClientSoftware;
+import io.runflat.metadata.security.AclOperation;
 import io.runflat.metadata.security.QuotaKey;
+import io.runflat.metadata.security.ResourceType;
 import java.net.SocketAddress;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -24,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * A request from its dispatch until its response is written. It is the only {@link RequestContext} that connections
  * create, and it adds what Produce and Fetch need.
  */
-public final class InFlightRequest implements RequestContext {
+public final class InFlightRequest implements RequestContext, Permissions.DenialListener {
     private final ClientConnection connection;
     private final RequestHeaderData header;
     private final ByteBuf frame;
@@ -37,6 +42,9 @@ public final class InFlightRequest implements RequestContext {
     private final long idleTimeNanos;
 
     private final long minSendTimeNanos;
+
+    /** Null if the request is not audited, and once it is recorded. */
+    private @Nullable AuditedRequest audit;
 
     /** The thread that is running a step of {@link #runOnWorker}. */
     private volatile @Nullable Thread workerThread;
@@ -60,6 +68,11 @@ public final class InFlightRequest implements RequestContext {
         this.idleTimeNanos = connection.getIdleTimeNanos();
 
         this.minSendTimeNanos = connection.getMinSendTimeNanos();
+        if (connection
+                .getAuditSelector()
+                .selectRequest(decoded.api().key(), decoded.body(), connection.hasJoinedGroup())) {
+            this.audit = new AuditedRequest(connection.createCaller(header.clientId()), decoded.body());
+        }
     }
 
     public ClientConnection getConnection() {
@@ -138,7 +151,8 @@ public final class InFlightRequest implements RequestContext {
                 minSendTimeNanos,
                 connection.getConnectionId(),
                 connection.getChannel()::isOpen,
-                () -> responder.probeClient(readTimeNanos));
+                () -> responder.probeClient(readTimeNanos),
+                connection.createCaller(header.clientId()));
     }
 
     @Override
@@ -152,7 +166,17 @@ public final class InFlightRequest implements RequestContext {
         if (permissions.isRevoked()) {
             responder.recordRevocation();
         }
-        return permissions;
+        return permissions.withDenialListener(this);
+    }
+
+    @Override
+    public void onDenial(AclOperation operation, ResourceType type, String name) {
+        AuditLog.recordAttempt(new AuditEvent("denial", connection.createCaller(header.clientId()))
+                .addField("api", queuedResponse.getApiKey().name)
+                .addField("outcome", "denied")
+                .addField("operation", operation)
+                .addField("resourceType", type)
+                .addField("resource", name));
     }
 
     /** Charges a Produce request to its quota, and returns the response's {@code throttle_time_ms}. */
@@ -239,6 +263,10 @@ public final class InFlightRequest implements RequestContext {
         } else if (large && !isOnWorker()) {
             runOnWorker(() -> sendResponse(response));
         } else {
+            if (audit != null) {
+                audit.recordResponse(response);
+                audit = null;
+            }
             new ResponseAdmission(connection, responder).admitResponse(response, isOnWorker());
         }
     }
@@ -290,6 +318,10 @@ public final class InFlightRequest implements RequestContext {
 
     @Override
     public void closeConnection(String reason) {
+        if (audit != null) {
+            audit.recordRefusal(reason);
+            audit = null;
+        }
         responder.closeConnection(reason);
     }
 

@@ -1,6 +1,7 @@
 package io.runflat.kafka.connection;
 
 import io.runflat.common.EventLoop;
+import io.runflat.common.audit.AuditLog;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
@@ -110,6 +111,11 @@ public final class SaslApis implements ApiFamily {
 
     private static void sendFailure(InFlightRequest request, SaslStep.Failure failure, boolean isRaw) {
         String reason = "authentication failed: " + failure.reason();
+        AuditLog.recordRejectedPeer(
+                "SaslAuthenticate",
+                request.getConnection().getSession().findPrincipal(),
+                request.getRemoteAddress(),
+                failure.reason());
         if (isRaw) {
             request.closeConnection(reason);
         } else {

@@ -2,8 +2,8 @@ package io.runflat.kafka.security;
 
 import io.netty.channel.Channel;
 import io.runflat.common.Clock;
+import io.runflat.common.audit.Caller;
 import io.runflat.metadata.ClusterImage;
-import io.runflat.metadata.security.Acl;
 import io.runflat.transport.tls.TlsContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,7 +23,7 @@ public record ClientSecurity(
         RandomGenerator nonceRandom,
         ByteQuotas quotas,
         ParameterForms parameterForms) {
-    public static final String ANONYMOUS = Acl.USER_PREFIX + "ANONYMOUS";
+    public static final String ANONYMOUS = Caller.ANONYMOUS_PRINCIPAL;
 
     /** The channel's TLS handshake, if any, is complete. Returns null if its certificate maps to no principal. */
     public @Nullable ClientSession createSession(Channel channel, String listenerName, Clock clock) {

@@ -350,6 +350,11 @@ public final class ClientSession {
         this.principal = principal;
     }
 
+    /** Returns null before authentication. */
+    public @Nullable String findPrincipal() {
+        return principal;
+    }
+
     public String getPrincipal() {
         return Objects.requireNonNull(principal, "The client is not authenticated");
     }

@@ -8,6 +8,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.runflat.common.Checks;
 import io.runflat.common.MalformedDataException;
+import io.runflat.common.audit.Caller;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.ConnectionListener.CloseCause;
@@ -41,6 +42,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     private @Nullable Channel channel;
 
     private Runnable closeAction = () -> {};
+    private @Nullable Caller peer;
     private int protocolVersion;
     private int acceptorClusterVersion;
     private boolean flushScheduled;
@@ -148,6 +150,15 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     public int getAcceptorClusterVersion() {
         Checks.checkState(channel != null, "The cluster version is unknown before the handshake");
         return acceptorClusterVersion;
+    }
+
+    @Override
+    public Caller getPeer() {
+        return Objects.requireNonNull(peer, "Only an accepted connection has a peer");
+    }
+
+    void setPeer(Caller peer) {
+        this.peer = peer;
     }
 
     void setAcceptorClusterVersion(int clusterVersion) {

@@ -9,6 +9,8 @@ import io.runflat.common.Checks;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.Release;
+import io.runflat.common.audit.AuditLog;
+import io.runflat.common.audit.Caller;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.ProtocolVersions;
@@ -125,6 +127,13 @@ public final class NettyTransport implements Transport {
 
     private void respondToHandshake(Channel channel, Handshake handshake) {
         String rejection = security.findRejection().apply(channel);
+        if (rejection != null) {
+            AuditLog.recordRejectedPeer(
+                    "InternalRpc",
+                    security.findPrincipal().apply(channel),
+                    channel.remoteAddress(),
+                    "rejected by this node: " + rejection);
+        }
         String mismatch = rejection != null ? rejection : findMismatch(handshake);
         Service service = services.get(handshake.serviceName());
         if (mismatch != null) {
@@ -164,6 +173,7 @@ public final class NettyTransport implements Transport {
             channel.write(
                     Handshake.encodeAcceptance(allocator, version, Release.MAX_CLUSTER_VERSION), channel.voidPromise());
             connection.setAcceptorClusterVersion(Release.MAX_CLUSTER_VERSION);
+            connection.setPeer(Caller.create(security.findPrincipal().apply(channel), channel.remoteAddress()));
             connection.attachChannel(channel, version);
             connection.setListener(service.acceptor().apply(connection));
             channel.config().setAutoRead(true);

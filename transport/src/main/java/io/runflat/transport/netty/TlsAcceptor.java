@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.runflat.common.audit.AuditLog;
 import io.runflat.transport.tls.TlsContext;
 import io.runflat.transport.tls.TlsErrors;
 import java.security.cert.CertificateExpiredException;
@@ -74,6 +75,11 @@ public final class TlsAcceptor {
         }
     }
 
+    private static void reportFailure(Channel channel, String reason) {
+        LOG.info("The TLS handshake with {} failed: {}", channel.remoteAddress(), reason);
+        AuditLog.recordRejectedPeer("TlsHandshake", null, channel.remoteAddress(), reason);
+    }
+
     /** Holds the data that arrived with the end of the handshake until the channel is on its final loop. */
     private final class ChannelMover extends ChannelInboundHandlerAdapter {
         private final Queue<ByteBuf> earlyData = new ArrayDeque<>();
@@ -85,7 +91,7 @@ public final class TlsAcceptor {
             }
             Channel channel = context.channel();
             if (completion.isSuccess() && hasExpiredCertificate(channel)) {
-                LOG.info("The TLS handshake with {} failed: its certificate has expired", channel.remoteAddress());
+                reportFailure(channel, "its certificate has expired");
                 context.close();
                 return;
             }
@@ -103,7 +109,7 @@ public final class TlsAcceptor {
             }
             String reason = TlsErrors.findDescription(completion.cause());
             if (reason != null) {
-                LOG.info("The TLS handshake with {} failed: {}", channel.remoteAddress(), reason);
+                reportFailure(channel, reason);
             }
         }
 
