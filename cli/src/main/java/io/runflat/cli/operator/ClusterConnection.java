@@ -8,7 +8,6 @@ import io.runflat.control.protocol.AlterTopicConfigsRequest.Change;
 import io.runflat.control.protocol.AlterTopicConfigsRequest.Operation;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ControllerRequest;
-import io.runflat.control.protocol.ControllerStatus;
 import io.runflat.control.protocol.DescribeQuorumRequest;
 import io.runflat.control.protocol.DescribeQuorumRequest.ElectionStatus;
 import io.runflat.control.protocol.Outcome;
@@ -22,6 +21,8 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.status.BrokerStatus;
 import io.runflat.server.status.BrokerActivity;
 import io.runflat.server.status.BrokerQuery;
+import io.runflat.server.status.ControllerSummary;
+import io.runflat.server.status.NamedPartition;
 import io.runflat.transport.Transport;
 import io.runflat.transport.netty.NettyEventLoop;
 import io.runflat.transport.netty.NettyTransport;
@@ -30,7 +31,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -129,14 +129,6 @@ final class ClusterConnection implements AutoCloseable {
         }
     }
 
-    /** {@code state} is active, standby, catching-up, outdated or unreachable. */
-    record Controller(
-            int id, String address, String state, @Nullable Long metadataVersion) {
-        boolean isHealthy() {
-            return state.equals("active") || state.equals("standby");
-        }
-    }
-
     private final String clusterId;
     private final SortedMap<Integer, Endpoint> voters;
     private final Duration timeout;
@@ -205,12 +197,12 @@ final class ClusterConnection implements AutoCloseable {
     }
 
     /** Lists every member of the quorum, including one that the command was not given. */
-    List<Controller> readControllers(ClusterState state) {
+    List<ControllerSummary> readControllers(ClusterState state) {
         long version = state.quorum().metadataVersion();
         SortedMap<Integer, Endpoint> members = new TreeMap<>(state.quorum().voters());
         Waits.waitUntil(
                 STANDBY_TIMEOUT,
-                () -> describeControllers(members, version).stream().allMatch(Controller::isHealthy));
+                () -> describeControllers(members, version).stream().allMatch(ControllerSummary::isHealthy));
         return describeControllers(members, version);
     }
 
@@ -257,27 +249,8 @@ final class ClusterConnection implements AutoCloseable {
         return response;
     }
 
-    private List<Controller> describeControllers(Map<Integer, Endpoint> controllers, long committedVersion) {
-        return controllers.entrySet().stream()
-                .map(voter -> {
-                    ControllerStatus status = observer.findStatus(voter.getKey());
-                    return new Controller(
-                            voter.getKey(),
-                            voter.getValue().toString(),
-                            describeState(status, committedVersion),
-                            status == null ? null : status.metadataVersion());
-                })
-                .toList();
-    }
-
-    /** A controller with an empty or old disk is connected before it may vote. */
-    private static String describeState(@Nullable ControllerStatus status, long committedVersion) {
-        if (status == null) {
-            return "unreachable";
-        }
-        return status.metadataVersion() < committedVersion
-                ? "catching-up"
-                : status.role().name().toLowerCase(Locale.ROOT);
+    private List<ControllerSummary> describeControllers(Map<Integer, Endpoint> controllers, long committedVersion) {
+        return ControllerSummary.describeControllers(controllers, observer::findStatus, committedVersion);
     }
 
     @Override

@@ -3,36 +3,36 @@ package io.runflat.cli.operator;
 import static io.runflat.cli.operator.OperatorCommand.printItems;
 import static io.runflat.cli.operator.OperatorCommand.printTable;
 
-import io.runflat.cli.operator.ClusterConnection.Controller;
-import io.runflat.cli.operator.NamedPartition.Summary;
-import io.runflat.common.DirectoryHealth;
 import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.BalancerStatus;
 import io.runflat.control.protocol.DescribeQuorumRequest.ElectionStatus;
-import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.ClusterVersion;
-import io.runflat.metadata.Impairment;
 import io.runflat.replication.status.BrokerStatus;
+import io.runflat.server.status.BrokerSummary;
+import io.runflat.server.status.ClusterAssessment;
+import io.runflat.server.status.ClusterHealth;
+import io.runflat.server.status.ControllerSummary;
+import io.runflat.server.status.NamedPartition;
+import io.runflat.server.status.NamedPartition.Summary;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The result of {@code cluster status}. The components are its JSON fields. */
 record ClusterReport(
         String clusterId,
-        Health health,
+        ClusterHealth health,
         long metadataVersion,
         int clusterVersion,
-        List<Controller> controllers,
-        List<Broker> brokers,
+        List<ControllerSummary> controllers,
+        List<BrokerSummary> brokers,
         Map<String, String> defaultBrokerSettings,
         int topicCount,
         int partitionCount,
@@ -46,103 +46,42 @@ record ClusterReport(
         List<BackfillReport> backfills,
         @Nullable BalancerStatus balancer) {
 
-    enum Health {
-        HEALTHY,
-        /** Redundancy is reduced: a node, a directory or a replica is not working. */
-        DEGRADED,
-        /** A partition rejects writes, or no broker is serving. */
-        UNAVAILABLE
-    }
-
-    /** {@code path} is null if the broker did not answer. */
-    record Directory(String id, @Nullable String path, DirectoryHealth health) {
-        @Override
-        public String toString() {
-            String state = health.name().toLowerCase(Locale.ROOT);
-            return health == DirectoryHealth.HEALTHY || path == null ? state : state + "(" + path + ")";
-        }
-    }
-
-    /** {@code state} is serving, stopping or fenced. A fenced broker's directories are as it last reported them. */
-    record Broker(
-            int id,
-            @Nullable String rack,
-            String address,
-            String state,
-            @Nullable Impairment impairment,
-            boolean cordoned,
-            long replicaCount,
-            long substituteCount,
-            long leaderCount,
-            List<Directory> directories,
-            Map<String, String> settings) {
-
-        /** A drained broker may be stopped. */
-        boolean isHealthy() {
-            return (cordoned && replicaCount + substituteCount == 0)
-                    || (state.equals("serving")
-                            && impairment == null
-                            && directories.stream()
-                                    .allMatch(directory -> directory.health() == DirectoryHealth.HEALTHY));
-        }
-    }
-
     /** {@code connectionArguments} are the shell words that select the cluster in a command. */
     static ClusterReport createReport(
             String clusterId,
             ClusterConnection.ClusterState state,
-            List<Controller> controllers,
+            List<ControllerSummary> controllers,
             Map<Integer, BrokerStatus> statuses,
             String connectionArguments) {
         ClusterImage image = state.image();
         List<Integer> searchAwaitedIds = state.getSearchAwaitedBrokers();
-        List<NamedPartition> partitions = NamedPartition.listPartitions(image, state.getStalledPartitions());
+        ClusterAssessment cluster =
+                ClusterAssessment.assessCluster(image, state.getStalledPartitions(), controllers, statuses);
         Map<PartitionId, ElectionStatus> elections = state.getElections();
-        List<ElectionWait> electionWaits = partitions.stream()
-                .filter(NamedPartition::isOffline)
+        List<ElectionWait> electionWaits = cluster.offline().stream()
                 .map(partition -> ElectionWait.describeWait(
                         partition, image, searchAwaitedIds, elections.get(partition.id()), connectionArguments))
                 .toList();
-        List<Broker> brokers = image.brokers().values().stream()
-                .map(broker -> describeBroker(image, broker, statuses.get(broker.id()), partitions))
+        Function<List<NamedPartition>, List<Summary>> summarize = partitions -> partitions.stream()
+                .map(partition -> partition.createSummary(image, searchAwaitedIds))
                 .toList();
-        Function<NamedPartition, Summary> summarizer = partition -> partition.createSummary(image, searchAwaitedIds);
-        List<Summary> offline = selectPartitions(summarizer, partitions, NamedPartition::isOffline);
-        List<Summary> belowMinIsr = selectPartitions(
-                summarizer, partitions, partition -> !partition.isOffline() && partition.isBelowMinIsr(image));
-        List<Summary> underReplicated = selectPartitions(
-                summarizer,
-                partitions,
-                partition -> !partition.isBelowMinIsr(image) && partition.isUnderReplicated(image));
-        List<Summary> damaged = selectPartitions(
-                summarizer,
-                partitions,
-                partition -> !partition.getDamagedReplicas(image).isEmpty());
-        boolean isRedundant = underReplicated.isEmpty()
-                && damaged.isEmpty()
-                && brokers.stream().allMatch(Broker::isHealthy)
-                && controllers.stream().allMatch(Controller::isHealthy);
-        boolean isAvailable = offline.isEmpty()
-                && belowMinIsr.isEmpty()
-                && image.brokers().values().stream().anyMatch(broker -> !broker.fenced());
-        Health health = isRedundant ? Health.HEALTHY : Health.DEGRADED;
         return new ClusterReport(
                 clusterId,
-                isAvailable ? health : Health.UNAVAILABLE,
+                cluster.getHealth(),
                 image.version(),
                 image.clusterVersion(),
                 controllers,
-                brokers,
+                cluster.brokers(),
                 image.overrides().getValues(BrokerOverrides.CLUSTER_DEFAULT),
                 image.topics().size(),
-                partitions.size(),
-                offline,
+                cluster.partitionCount(),
+                summarize.apply(cluster.offline()),
                 electionWaits,
-                belowMinIsr,
-                underReplicated,
-                damaged,
-                selectPartitions(summarizer, partitions, NamedPartition::isReassigning),
-                selectPartitions(summarizer, partitions, NamedPartition::hasSubstitutes),
+                summarize.apply(cluster.belowMinIsr()),
+                summarize.apply(cluster.underReplicated()),
+                summarize.apply(cluster.damaged()),
+                summarize.apply(cluster.reassigning()),
+                summarize.apply(cluster.substituted()),
                 BackfillReport.createReports(image, statuses),
                 state.quorum().balancer());
     }
@@ -152,10 +91,12 @@ record ClusterReport(
                         .formatted(
                                 health,
                                 controllers.stream()
-                                        .filter(Controller::isHealthy)
+                                        .filter(ControllerSummary::isHealthy)
                                         .count(),
                                 controllers.size(),
-                                brokers.stream().filter(Broker::isHealthy).count(),
+                                brokers.stream()
+                                        .filter(BrokerSummary::isHealthy)
+                                        .count(),
                                 brokers.size(),
                                 partitionCount,
                                 offlinePartitions.size(),
@@ -230,7 +171,7 @@ record ClusterReport(
         BackfillReport.printReports(output, backfills);
     }
 
-    private static List<?> createRow(Broker broker) {
+    private static List<?> createRow(BrokerSummary broker) {
         return List.of(
                 broker.id(),
                 broker.address(),
@@ -241,7 +182,9 @@ record ClusterReport(
                 broker.replicaCount(),
                 broker.substituteCount(),
                 broker.leaderCount(),
-                broker.directories().stream().map(Directory::toString).collect(Collectors.joining(",")),
+                broker.directories().stream()
+                        .map(BrokerSummary.Directory::toString)
+                        .collect(Collectors.joining(",")),
                 broker.settings().isEmpty() ? "-" : broker.settings());
     }
 
@@ -250,41 +193,5 @@ record ClusterReport(
             output.printf("%n%s:%n", title);
             printItems(output, partitions);
         }
-    }
-
-    private static List<Summary> selectPartitions(
-            Function<NamedPartition, Summary> summarizer,
-            List<NamedPartition> partitions,
-            Predicate<NamedPartition> condition) {
-        return partitions.stream().filter(condition).map(summarizer).toList();
-    }
-
-    private static Broker describeBroker(
-            ClusterImage image, BrokerInfo broker, @Nullable BrokerStatus status, List<NamedPartition> partitions) {
-        String unfencedState = broker.shuttingDown() ? "stopping" : "serving";
-        return new Broker(
-                broker.id(),
-                broker.rack(),
-                broker.internalEndpoint().toString(),
-                broker.fenced() ? "fenced" : unfencedState,
-                broker.fenced() ? null : broker.impairment(),
-                image.overrides().isCordoned(broker.id()),
-                partitions.stream()
-                        .filter(partition ->
-                                partition.info().getAssignedReplicas().contains(broker.id()))
-                        .count(),
-                partitions.stream()
-                        .filter(partition -> partition.info().findSubstitute(broker.id()) != null)
-                        .count(),
-                partitions.stream()
-                        .filter(partition -> partition.info().leader() == broker.id())
-                        .count(),
-                broker.directories().stream()
-                        .map(directory -> new Directory(
-                                directory.id().toString(),
-                                status == null ? null : status.findPath(directory.id()),
-                                directory.health()))
-                        .toList(),
-                image.overrides().getValues(broker.id()));
     }
 }

@@ -5,6 +5,7 @@ import io.runflat.control.protocol.DescribeQuorumRequest.ElectionStatus;
 import io.runflat.metadata.AwaitedReplicas;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.server.status.NamedPartition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -7,6 +7,7 @@ import io.runflat.local.CommandException;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.server.status.NamedPartition;
 import io.runflat.storage.OffsetRange;
 import java.io.BufferedReader;
 import java.io.IOException;

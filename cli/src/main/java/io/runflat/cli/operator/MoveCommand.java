@@ -14,6 +14,7 @@ import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.placement.Move;
 import io.runflat.placement.ReassignmentPlanner;
+import io.runflat.server.status.NamedPartition;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

@@ -7,6 +7,7 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.ReplicaCondition;
 import io.runflat.placement.ReassignmentPlanner;
+import io.runflat.server.status.NamedPartition;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;

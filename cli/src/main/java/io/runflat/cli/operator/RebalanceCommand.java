@@ -7,6 +7,7 @@ import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.placement.Move;
 import io.runflat.placement.ReassignmentPlanner;
+import io.runflat.server.status.NamedPartition;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

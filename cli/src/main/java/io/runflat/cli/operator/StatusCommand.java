@@ -2,6 +2,7 @@ package io.runflat.cli.operator;
 
 import io.runflat.cli.operator.LocalClusterCommands.NodeState;
 import io.runflat.local.cluster.LocalCluster;
+import io.runflat.server.status.ClusterHealth;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +80,7 @@ final class StatusCommand extends OperatorCommand {
                                         state.image().brokers().values()),
                                 connection.formatArguments());
                     },
-                    report -> report.health() == ClusterReport.Health.HEALTHY,
+                    report -> report.health() == ClusterHealth.HEALTHY,
                     ClusterReport::describeHealth,
                     this::printProgress);
         }

@@ -2,7 +2,6 @@ package io.runflat.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.cli.operator.ClusterReport.Health;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.Endpoint;
@@ -17,6 +16,9 @@ import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.status.BackfillProgress;
 import io.runflat.replication.status.BrokerStatus;
+import io.runflat.server.status.ClusterHealth;
+import io.runflat.server.status.ControllerSummary;
+import io.runflat.server.status.NamedPartition;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
@@ -28,15 +30,15 @@ import org.junit.jupiter.api.Test;
 class ClusterReportTest {
     @Test
     void clusterWithoutTopicsIsAvailableOnlyWithAServingBroker() {
-        assertThat(getHealth(Map.of())).isEqualTo(Health.UNAVAILABLE);
-        assertThat(getHealth(Map.of(1, createBroker(true)))).isEqualTo(Health.UNAVAILABLE);
-        assertThat(getHealth(Map.of(1, createBroker(false)))).isEqualTo(Health.HEALTHY);
+        assertThat(getHealth(Map.of())).isEqualTo(ClusterHealth.UNAVAILABLE);
+        assertThat(getHealth(Map.of(1, createBroker(true)))).isEqualTo(ClusterHealth.UNAVAILABLE);
+        assertThat(getHealth(Map.of(1, createBroker(false)))).isEqualTo(ClusterHealth.HEALTHY);
     }
 
     @Test
     void brokerWithoutAHeartbeatInThisTermIsNotServing() {
-        assertThat(getConfirmedHealth(/* appliedVersion= */ 0)).isEqualTo(Health.UNAVAILABLE);
-        assertThat(getConfirmedHealth(/* appliedVersion= */ 1)).isEqualTo(Health.HEALTHY);
+        assertThat(getConfirmedHealth(/* appliedVersion= */ 0)).isEqualTo(ClusterHealth.UNAVAILABLE);
+        assertThat(getConfirmedHealth(/* appliedVersion= */ 1)).isEqualTo(ClusterHealth.HEALTHY);
     }
 
     @Test
@@ -102,15 +104,15 @@ class ClusterReportTest {
 
         assertThat(ClusterReport.createReport("test", createState(image, Set.of()), List.of(), Map.of(), "")
                         .health())
-                .isEqualTo(Health.HEALTHY);
-        assertThat(report.health()).isEqualTo(Health.UNAVAILABLE);
+                .isEqualTo(ClusterHealth.HEALTHY);
+        assertThat(report.health()).isEqualTo(ClusterHealth.UNAVAILABLE);
         assertThat(report.belowMinIsrPartitions().toString()).contains("events-0", "ISR [1, 2, 3]", "cannot commit");
         assertThat(partition.dependsOnBroker(image, 1)).isFalse();
         assertThat(NamedPartition.listPartitions(image, stalledIds).getFirst().dependsOnBroker(image, 1))
                 .isTrue();
     }
 
-    private static Health getConfirmedHealth(long appliedVersion) {
+    private static ClusterHealth getConfirmedHealth(long appliedVersion) {
         var image =
                 new ClusterImage(1, 1, new TreeMap<>(Map.of(1, createBroker(false))), new TreeMap<>(), new TreeMap<>());
         var session = new DescribeQuorumRequest.BrokerSession(1, false, appliedVersion, 0);
@@ -145,13 +147,13 @@ class ClusterReportTest {
         return new BrokerInfo(1, 1, null, Map.of(), new Endpoint("broker", 9093), 1, List.of(), isFenced, false);
     }
 
-    private static Health getHealth(Map<Integer, BrokerInfo> brokers) {
+    private static ClusterHealth getHealth(Map<Integer, BrokerInfo> brokers) {
         return createReport(brokers).health();
     }
 
     private static ClusterReport createReport(Map<Integer, BrokerInfo> brokers) {
         ClusterImage image = new ClusterImage(1, 1, new TreeMap<>(brokers), new TreeMap<>(), new TreeMap<>());
-        var controller = new ClusterConnection.Controller(101, "controller:9093", "active", 1L);
+        var controller = new ControllerSummary(101, "controller:9093", "active", 1L);
         return ClusterReport.createReport("test", createState(image, Set.of()), List.of(controller), Map.of(), "");
     }
 }

@@ -19,6 +19,7 @@ import io.runflat.metadata.CommitRule;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.server.status.NamedPartition;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;

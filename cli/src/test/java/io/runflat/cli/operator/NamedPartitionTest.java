@@ -12,6 +12,7 @@ import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.DeletedPrefixes;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
+import io.runflat.server.status.NamedPartition;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;

@@ -1,4 +1,4 @@
-package io.runflat.cli.operator;
+package io.runflat.server.status;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
@@ -11,18 +11,19 @@ import io.runflat.metadata.ReplicaCondition;
 import io.runflat.metadata.Substitute;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A partition with the name of its topic. It is {@code stalled} if it cannot commit although its ISR allows it. */
-record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean stalled) {
-    NamedPartition(String topic, PartitionId id, PartitionInfo info) {
+public record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean stalled) {
+    public NamedPartition(String topic, PartitionId id, PartitionInfo info) {
         this(topic, id, info, false);
     }
 
     /** The form in which commands print a partition. */
-    record Summary(
+    public record Summary(
             String topic,
             int partition,
             int leader,
@@ -67,7 +68,7 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean 
     }
 
     /** In order of topic name and index. */
-    static List<NamedPartition> listPartitions(ClusterImage image) {
+    public static List<NamedPartition> listPartitions(ClusterImage image) {
         return image.topicsByName().values().stream()
                 .flatMap(topic -> IntStream.range(0, topic.partitions().size())
                         .mapToObj(index -> new NamedPartition(
@@ -78,18 +79,18 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean 
     }
 
     /** Like {@link #listPartitions(ClusterImage)}, and marks the partitions of {@code stalledIds}. */
-    static List<NamedPartition> listPartitions(ClusterImage image, Set<PartitionId> stalledIds) {
+    public static List<NamedPartition> listPartitions(ClusterImage image, Set<PartitionId> stalledIds) {
         return listPartitions(image).stream()
                 .map(partition -> new NamedPartition(
                         partition.topic, partition.id, partition.info, stalledIds.contains(partition.id)))
                 .toList();
     }
 
-    boolean isOffline() {
+    public boolean isOffline() {
         return info.leader() == PartitionInfo.NO_BROKER;
     }
 
-    boolean isReassigning() {
+    public boolean isReassigning() {
         return !info.targetReplicas().isEmpty();
     }
 
@@ -97,18 +98,18 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean 
      * A replica that a reassignment is still adding does not count as missing. One that is incomplete or substituted
      * does.
      */
-    boolean isUnderReplicated(ClusterImage image) {
+    public boolean isUnderReplicated(ClusterImage image) {
         return getWritableIsr(image).stream()
                         .filter(info.getCompleteAssignedIsr()::contains)
                         .count()
                 < info.getAssignedReplicas().size() - info.addingReplicas().size();
     }
 
-    boolean hasSubstitutes() {
+    public boolean hasSubstitutes() {
         return !info.substitutes().isEmpty();
     }
 
-    boolean isBelowMinIsr(ClusterImage image) {
+    public boolean isBelowMinIsr(ClusterImage image) {
         return stalled || getWritableIsr(image).size() < info.minInsyncReplicas();
     }
 
@@ -116,8 +117,8 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean 
      * Returns whether stopping {@code brokerId} would stop the writes, delay the recovery election, or leave too few
      * good copies.
      */
-    boolean dependsOnBroker(ClusterImage image, int brokerId) {
-        if (isOffline() && isAwaitingRepair(ClusterConnection.requireBroker(image, brokerId))) {
+    public boolean dependsOnBroker(ClusterImage image, int brokerId) {
+        if (isOffline() && isAwaitingRepair(getBroker(image, brokerId))) {
             return false;
         }
         if (isOffline() || stalled) {
@@ -127,7 +128,7 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean 
         long otherHealthyCount = info.getCompleteIsr().stream()
                 .filter(id -> id != brokerId
                         && !damagedReplicas.contains(id)
-                        && ClusterConnection.requireBroker(image, id).isHealthy(info.getDirectoryId(id)))
+                        && getBroker(image, id).isHealthy(info.getDirectoryId(id)))
                 .count();
         // A replica outside the ISR may have the only good copy of a damaged or absent range.
         List<Integer> neededReplicas =
@@ -144,7 +145,7 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean 
                         && broker.getDirectoryHealth(directoryId) == DirectoryHealth.FAILED;
     }
 
-    Summary createSummary(ClusterImage image, List<Integer> searchAwaitedIds) {
+    public Summary createSummary(ClusterImage image, List<Integer> searchAwaitedIds) {
         return new Summary(
                 topic,
                 id.index(),
@@ -162,24 +163,21 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean 
     }
 
     /** The replicas that cannot read some committed records. They may be in the ISR. */
-    List<Integer> getDamagedReplicas(ClusterImage image) {
+    public List<Integer> getDamagedReplicas(ClusterImage image) {
         return info.replicas().stream()
-                .filter(brokerId ->
-                        ClusterConnection.requireBroker(image, brokerId).hasDamagedReplica(id))
+                .filter(brokerId -> getBroker(image, brokerId).hasDamagedReplica(id))
                 .toList();
     }
 
     /** The ISR never shrinks below its minimum, so it can contain members that store nothing. */
     private List<Integer> getWritableIsr(ClusterImage image) {
         return info.isr().stream()
-                .filter(brokerId -> {
-                    BrokerInfo broker = ClusterConnection.requireBroker(image, brokerId);
-                    return !broker.fenced()
-                            && switch (broker.getDirectoryHealth(info.getDirectoryId(brokerId))) {
-                                case HEALTHY, DEGRADED -> true;
-                                case FULL, FAILED -> false;
-                            };
-                })
+                .filter(brokerId -> getBroker(image, brokerId).isWritable(info.getDirectoryId(brokerId)))
                 .toList();
+    }
+
+    /** A broker that has a replica cannot be unregistered. */
+    private static BrokerInfo getBroker(ClusterImage image, int brokerId) {
+        return Objects.requireNonNull(image.brokers().get(brokerId), () -> "Broker " + brokerId + " is not registered");
     }
 }
