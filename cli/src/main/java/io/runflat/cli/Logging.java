@@ -5,6 +5,7 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
 import io.runflat.common.Clock;
 import io.runflat.common.audit.AuditLog;
+import io.runflat.kafka.config.LogLevels;
 import java.io.PrintStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -12,6 +13,7 @@ import org.slf4j.LoggerFactory;
 /** Configures Logback in code, which starts faster than a configuration file. */
 final class Logging {
     private static final String LEVEL_PROPERTY = "runflat.log.level";
+    private static final String PRODUCT_LOGGER = "io.runflat";
     private static final int QUEUE_CAPACITY = 8_192;
 
     private static final long AUDIT_QUEUE_BYTES = 16 << 20;
@@ -39,6 +41,10 @@ final class Logging {
         getContext().getLogger(lifecycleLogger).setLevel(Level.INFO);
     }
 
+    static LogLevels getLevels() {
+        return new LogbackLevels(getContext(), PRODUCT_LOGGER);
+    }
+
     /** Waits a bounded time for the queued lines. */
     static void flushAndStop() {
         AuditWriter writer = auditWriter;
@@ -56,7 +62,7 @@ final class Logging {
         Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
         root.addAppender(appender);
         root.setLevel(libraryLevel);
-        context.getLogger("io.runflat").setLevel(Level.toLevel(System.getProperty(LEVEL_PROPERTY), defaultLevel));
+        context.getLogger(PRODUCT_LOGGER).setLevel(Level.toLevel(System.getProperty(LEVEL_PROPERTY), defaultLevel));
     }
 
     private static LoggerContext getContext() {

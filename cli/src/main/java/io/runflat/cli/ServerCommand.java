@@ -87,8 +87,11 @@ final class ServerCommand implements Callable<Integer> {
     private void runNode(NodeConfig config, Machine machine) throws InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler(FatalErrors::haltProcess);
         try {
-            NodeProcess process =
-                    NodeProcess.create(configFile, config, HostAccess.UNRESTRICTED, ServerCommand::exitWithError);
+            NodeProcess process = NodeProcess.create(
+                    configFile,
+                    config,
+                    HostAccess.createUnrestricted(Logging.getLevels()),
+                    ServerCommand::exitWithError);
             ShutdownHook.setAction(() -> shutDownNode(process));
             process.start();
         } catch (IOException e) {

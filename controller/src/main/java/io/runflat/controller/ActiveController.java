@@ -159,7 +159,7 @@ final class ActiveController {
         this.replacedIsrs = new ReplacedIsrs(writer, brokers);
         this.topics = new TopicControl(config.placementWidth(), writer, partitions, tombstones, random);
         this.topicConfigs = new TopicConfigControl(writer, partitions);
-        this.brokerConfigs = new BrokerConfigControl(writer);
+        this.brokerConfigs = new BrokerConfigControl(writer, topicConfigs);
         groupConfigs = new GroupConfigControl(writer);
         this.revocations = new Revocations(writer, brokers);
         this.security = new SecurityControl(writer, revocations);

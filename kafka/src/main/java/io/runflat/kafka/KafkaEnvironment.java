@@ -1,6 +1,7 @@
 package io.runflat.kafka;
 
 import io.runflat.common.EventLoop;
+import io.runflat.kafka.config.LogLevels;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -12,4 +13,7 @@ import java.util.random.RandomGenerator;
  * @param nonceRandom the source of SCRAM nonces; it must be thread-safe and, outside of tests, cryptographically strong
  */
 public record KafkaEnvironment(
-        long heapBytes, Function<String, EventLoop> workerLoopFactory, RandomGenerator nonceRandom) {}
+        long heapBytes,
+        Function<String, EventLoop> workerLoopFactory,
+        RandomGenerator nonceRandom,
+        LogLevels logLevels) {}

@@ -10,6 +10,7 @@ import io.runflat.common.SocketPollTracker;
 import io.runflat.common.audit.AuditLog;
 import io.runflat.kafka.admin.AclApis;
 import io.runflat.kafka.admin.AlterConfigsApis;
+import io.runflat.kafka.admin.BrokerLoggers;
 import io.runflat.kafka.admin.ClientControllerChannel;
 import io.runflat.kafka.admin.DescribeConfigsApi;
 import io.runflat.kafka.admin.DescribeQuorumApi;
@@ -132,6 +133,7 @@ public final class KafkaServer implements AutoCloseable {
                 new ParameterForms());
         this.producerIds = new ProducerIdApi(config.brokerId(), shards, controller);
         ControllerChannel adminChannel = new ClientControllerChannel(controller);
+        BrokerLoggers loggers = new BrokerLoggers(config.brokerId(), environment.logLevels());
         List<ApiFamily> apis = List.of(
                 new ApiVersionsApi(config, shards),
                 new SaslApis(),
@@ -144,8 +146,8 @@ public final class KafkaServer implements AutoCloseable {
                 new ProducerStateApis(shards),
                 new DeleteRecordsApi(shards, adminChannel),
                 new TopicApis(config.topicDefaults(), shards, adminChannel),
-                new DescribeConfigsApi(config, shards),
-                new AlterConfigsApis(shards, adminChannel),
+                new DescribeConfigsApi(config, shards, loggers),
+                new AlterConfigsApis(shards, adminChannel, loggers),
                 new ReplicaAdminApis(shards, adminChannel),
                 new AclApis(config.security(), shards, adminChannel),
                 new ScramCredentialApis(shards, adminChannel),

@@ -3,6 +3,7 @@ package io.runflat.kafka;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.runflat.groups.GroupCluster;
 import io.runflat.kafka.config.KafkaServerConfig;
+import io.runflat.kafka.config.LogLevels;
 import io.runflat.kafka.group.GroupApis;
 import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.kafka.memory.ClientMemory.Pool;
@@ -43,7 +44,8 @@ final class GroupServer implements AutoCloseable {
             new KafkaEnvironment(
                     1 << 30,
                     cluster.getScheduler().createProcess("workers")::createLoop,
-                    cluster.getScheduler().createRandom()),
+                    cluster.getScheduler().createRandom(),
+                    LogLevels.NONE),
             memory);
 
     TestClient connectClient() {

@@ -14,6 +14,7 @@ import io.runflat.control.protocol.ControllerRequest;
 import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.config.KafkaServerConfig;
+import io.runflat.kafka.config.LogLevels;
 import io.runflat.kafka.group.GroupApis;
 import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.kafka.security.SecurityConfig;
@@ -124,7 +125,8 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
                 new KafkaEnvironment(
                         1 << 30,
                         name -> name.contains("decompression") ? decompressionLoop : process.createLoop(name),
-                        scheduler.createRandom()),
+                        scheduler.createRandom(),
+                        LogLevels.NONE),
                 new ClientMemory(pool -> switch (pool) {
                     case PRODUCE_HEAP, FETCH_HEAP, OTHER_HEAP -> requestHeapBytes;
                     case FETCH_SESSIONS -> SESSION_MEMORY_BYTES;

@@ -47,6 +47,21 @@ public record BrokerOverrides(
         return value != null ? value : getValues(CLUSTER_DEFAULT).get(setting.getName());
     }
 
+    /**
+     * Returns the dynamic defaults of topics by {@link TopicSetting#getName}. They replace those of every broker's
+     * file.
+     */
+    public Map<String, String> getTopicDefaults() {
+        Map<String, String> defaults = new TreeMap<>();
+        for (TopicSetting setting : List.of(TopicSetting.RETENTION_MS, TopicSetting.RETENTION_BYTES)) {
+            String value = getValues(CLUSTER_DEFAULT).get(setting.getBrokerSettingName());
+            if (value != null) {
+                defaults.put(setting.getName(), value);
+            }
+        }
+        return defaults;
+    }
+
     public boolean isCordoned(int brokerId) {
         return findValue(brokerId, BrokerSetting.CORDONED_LOG_DIRS) != null;
     }

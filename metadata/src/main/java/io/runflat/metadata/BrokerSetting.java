@@ -47,7 +47,19 @@ public enum BrokerSetting {
     SLOW_BROKER_MIN_DELAY_MS(
             "slow.broker.min.delay.ms",
             TopicSetting.Type.LONG,
-            "The round trip above which a probe to or from the broker counts as late.");
+            "The round trip above which a probe to or from the broker counts as late."),
+    LOG_RETENTION_MS(TopicSetting.RETENTION_MS),
+    LOG_RETENTION_BYTES(TopicSetting.RETENTION_BYTES),
+    MAX_CONNECTIONS("max.connections", TopicSetting.Type.INT, "Further client connections are closed at once."),
+    MAX_CONNECTIONS_PER_IP(
+            "max.connections.per.ip", TopicSetting.Type.INT, "The limit of connections for each client address."),
+    MAX_CONNECTIONS_PER_IP_OVERRIDES(
+            "max.connections.per.ip.overrides",
+            TopicSetting.Type.STRING,
+            "Replaces max.connections.per.ip for these addresses.");
+
+    /** An admin client needs two connections, so a lower limit would prevent its own removal, also after a restart. */
+    private static final int MIN_CONNECTION_LIMIT = 2;
 
     public static final String ALL_DIRECTORIES = "*";
 
@@ -59,6 +71,10 @@ public enum BrokerSetting {
         this.settingName = settingName;
         this.type = type;
         this.documentation = documentation;
+    }
+
+    BrokerSetting(TopicSetting topicSetting) {
+        this(topicSetting.getBrokerSettingName(), topicSetting.getType(), topicSetting.getDocumentation());
     }
 
     /** @throws IllegalArgumentException with a message for the user if the setting is not dynamic */
@@ -78,7 +94,9 @@ public enum BrokerSetting {
                     REBALANCE_ENABLE,
                     REASSIGNMENT_MAX_MOVES,
                     REASSIGNMENT_LOST_BROKERS,
-                    OFFSETS_SKIP_LOST_RANGES -> true;
+                    OFFSETS_SKIP_LOST_RANGES,
+                    LOG_RETENTION_MS,
+                    LOG_RETENTION_BYTES -> true;
             default -> false;
         };
     }
@@ -86,6 +104,17 @@ public enum BrokerSetting {
     /** Returns whether the setting cannot be the default of all brokers. */
     public boolean needsBrokerId() {
         return this == CORDONED_LOG_DIRS || this == DRAIN_ENABLE;
+    }
+
+    public int getMinClusterVersion() {
+        return switch (this) {
+            case LOG_RETENTION_MS,
+                    LOG_RETENTION_BYTES,
+                    MAX_CONNECTIONS,
+                    MAX_CONNECTIONS_PER_IP,
+                    MAX_CONNECTIONS_PER_IP_OVERRIDES -> ClusterVersion.DYNAMIC_LIMITS;
+            default -> ClusterVersion.OLDEST_SUPPORTED;
+        };
     }
 
     public String getName() {
@@ -122,6 +151,10 @@ public enum BrokerSetting {
                 SettingValidator.requireRange(1, Long.MAX_VALUE);
             case REASSIGNMENT_MAX_MOVES, SLOW_BROKER_MIN_DELAY_MS ->
                 SettingValidator.requireRange(1, Integer.MAX_VALUE);
+            case LOG_RETENTION_MS, LOG_RETENTION_BYTES -> SettingValidator.requireRange(-1, Long.MAX_VALUE);
+            case MAX_CONNECTIONS, MAX_CONNECTIONS_PER_IP ->
+                SettingValidator.requireRange(MIN_CONNECTION_LIMIT, Integer.MAX_VALUE);
+            case MAX_CONNECTIONS_PER_IP_OVERRIDES -> SettingValidator.requireAddressLimits();
         };
         return validator.parseValue(settingName, value.strip());
     }

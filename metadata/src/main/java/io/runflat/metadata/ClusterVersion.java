@@ -58,6 +58,9 @@ public final class ClusterVersion {
     /** Topics may be tiered, and the metadata holds a {@link RemoteStorageState}. */
     public static final int TIERED_STORAGE = 4;
 
+    /** The default retention and the connection limits are dynamic settings. */
+    public static final int DYNAMIC_LIMITS = 4;
+
     /** Brokers report their load, and the metadata has {@link Placements}. */
     public static final int BALANCING = 4;
 

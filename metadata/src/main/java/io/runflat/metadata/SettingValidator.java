@@ -1,5 +1,6 @@
 package io.runflat.metadata;
 
+import io.runflat.common.AddressLimits;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -84,6 +85,13 @@ record SettingValidator(String validValues, UnaryOperator<String> parser) {
                 throw new IllegalArgumentException("expected " + validValues);
             }
             return Long.toString(number);
+        });
+    }
+
+    static SettingValidator requireAddressLimits() {
+        return new SettingValidator(AddressLimits.FORMAT, value -> {
+            var _ = AddressLimits.parseLimits(value);
+            return value;
         });
     }
 

@@ -26,8 +26,10 @@ public final class BrokerConfigControl {
 
     private final MetadataWriter writer;
     private final MetadataState state;
+    private final TopicConfigControl topicConfigs;
 
-    public BrokerConfigControl(MetadataWriter writer) {
+    public BrokerConfigControl(MetadataWriter writer, TopicConfigControl topicConfigs) {
+        this.topicConfigs = topicConfigs;
         this.writer = writer;
         this.state = writer.getState();
     }
@@ -51,8 +53,10 @@ public final class BrokerConfigControl {
             writer.advanceVersion();
             if (!values.equals(current)) {
                 LOG.info("The dynamic settings of broker {} are now {}", brokerId, values);
+                BrokerDefaults previous = BrokerDefaults.collectDefaults(state);
                 writer.writeRecord(
                         new MetadataRecord.BrokerConfig(brokerId, Collections.unmodifiableSortedMap(values)));
+                topicConfigs.applyDynamicDefaults(previous);
             }
         });
     }
@@ -74,6 +78,12 @@ public final class BrokerConfigControl {
             if (setting.isClusterWide() && brokerId != CLUSTER_DEFAULT) {
                 throw new RejectionException(
                         INVALID_CONFIG, change.name() + " can only be set as the default of all brokers");
+            }
+            if (state.getClusterVersion() < setting.getMinClusterVersion()) {
+                throw new RejectionException(
+                        INVALID_CONFIG,
+                        change.name() + " needs cluster version " + setting.getMinClusterVersion()
+                                + ", but the version is " + state.getClusterVersion() + "; upgrade every node first");
             }
             return setting.normalizeValue(value);
         } catch (IllegalArgumentException e) {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Changes the settings of existing topics. */
@@ -46,13 +47,27 @@ public final class TopicConfigControl {
     /** Makes every topic follow the retention defaults of the registered brokers, if those have changed. */
     public void applyBrokerDefaults() {
         BrokerDefaults defaults = BrokerDefaults.collectDefaults(writer.getState());
-        if (defaults.equals(appliedDefaults)) {
-            return;
+        if (!defaults.equals(appliedDefaults)) {
+            writeDefaults(defaults, UnaryOperator.identity());
         }
+    }
+
+    /**
+     * Follows a change of the dynamic settings in the same entry, so that all replicas agree on each topic's retention.
+     */
+    void applyDynamicDefaults(BrokerDefaults previous) {
+        BrokerDefaults defaults = BrokerDefaults.collectDefaults(writer.getState());
+        if (!defaults.equals(previous)) {
+            writeDefaults(defaults, config -> defaults.adoptDynamicSettings(config, previous));
+        }
+    }
+
+    private void writeDefaults(BrokerDefaults defaults, UnaryOperator<TopicConfig> creationDefaultsUpdate) {
         appliedDefaults = defaults;
         for (TopicState topic : writer.getState().getTopics()) {
-            TopicConfig config =
-                    defaults.raiseRetention(topic.getConfig(), topic.getConfig().brokerDefaults());
+            TopicConfig config = defaults.raiseRetention(
+                    creationDefaultsUpdate.apply(topic.getConfig()),
+                    topic.getConfig().brokerDefaults());
             if (!config.equals(topic.getConfig())) {
                 writeConfig(topic, config);
             }

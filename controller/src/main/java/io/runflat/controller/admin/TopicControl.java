@@ -95,12 +95,14 @@ public final class TopicControl {
         }
         TopicValidation.checkNewTopic(state, topic.name());
         tombstones.checkNameIsReleased(topic.name());
+        BrokerDefaults defaults = BrokerDefaults.collectDefaults(state);
         TopicConfig requested = TopicValidation.parseConfig(
-                state, topic.settings(), request.defaults().settings());
+                state,
+                topic.settings(),
+                defaults.overrideSettings(request.defaults().settings()));
         TopicValidation.checkCompaction(topic.name(), requested);
         TopicValidation.checkTiering(state, topic.name(), TopicConfig.DEFAULT, requested);
-        TopicConfig config =
-                BrokerDefaults.collectDefaults(state).raiseRetention(requested, requested.brokerDefaults());
+        TopicConfig config = defaults.raiseRetention(requested, requested.brokerDefaults());
         Layout layout = resolveLayout(topic, request.defaults());
         List<List<Integer>> assignments = placePartitions(
                 layout, List.of(), ClusterCapacity.estimateTopic(topic.name(), config), placer, capacity);

@@ -29,7 +29,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
-/** IncrementalAlterConfigs and AlterConfigs. The controller stores and validates the settings. */
+/** IncrementalAlterConfigs and AlterConfigs. The controller stores and validates all but log levels. */
 public final class AlterConfigsApis implements ApiFamily {
     private static final List<Operation> OPERATIONS = List.of(Operation.values());
 
@@ -42,8 +42,10 @@ public final class AlterConfigsApis implements ApiFamily {
 
     private final Shards shards;
     private final ControllerChannel controller;
+    private final BrokerLoggers loggers;
 
-    public AlterConfigsApis(Shards shards, ControllerChannel controller) {
+    public AlterConfigsApis(Shards shards, ControllerChannel controller, BrokerLoggers loggers) {
+        this.loggers = loggers;
         this.shards = shards;
         this.controller = controller;
     }
@@ -122,11 +124,16 @@ public final class AlterConfigsApis implements ApiFamily {
                     && !context.getPermissions()
                             .isAllowedOnTopic(AclOperation.ALTER_CONFIGS, alteration.resourceName())) {
                 errors.setTopicRejection();
-            } else if (type == ConfigResource.Type.BROKER
+            } else if ((type == ConfigResource.Type.BROKER || type == ConfigResource.Type.BROKER_LOGGER)
                     && !context.getPermissions().isAllowedOnCluster(AclOperation.ALTER_CONFIGS)) {
                 errors.setError(Errors.CLUSTER_AUTHORIZATION_FAILED, null);
             } else if (type == ConfigResource.Type.BROKER) {
                 addBrokerChanges(alteration, replaceAll, brokerBatch);
+            } else if (type == ConfigResource.Type.BROKER_LOGGER && replaceAll) {
+                errors.setError(Errors.INVALID_REQUEST, "Only IncrementalAlterConfigs changes a log level");
+            } else if (type == ConfigResource.Type.BROKER_LOGGER) {
+                errors.reportExceptions(
+                        () -> loggers.alterLoggers(alteration.resourceName(), alteration.changes(), validateOnly));
             } else if (type == ConfigResource.Type.GROUP) {
                 addGroupChanges(alteration, replaceAll, groupBatch, context);
             } else if (type != ConfigResource.Type.TOPIC) {

@@ -8,6 +8,7 @@ import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
+import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.GroupSetting;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
@@ -32,12 +33,14 @@ import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigType;
 import org.jspecify.annotations.Nullable;
 
-/** DescribeConfigs for topics, groups and this broker. */
+/** DescribeConfigs for topics, groups, and this broker and its loggers. */
 public final class DescribeConfigsApi implements ApiFamily {
     private final KafkaServerConfig config;
     private final Shards shards;
+    private final BrokerLoggers loggers;
 
-    public DescribeConfigsApi(KafkaServerConfig config, Shards shards) {
+    public DescribeConfigsApi(KafkaServerConfig config, Shards shards, BrokerLoggers loggers) {
+        this.loggers = loggers;
         this.config = config;
         this.shards = shards;
     }
@@ -53,10 +56,14 @@ public final class DescribeConfigsApi implements ApiFamily {
                 this::describeConfigs);
     }
 
-    static byte convertSource(TopicConfig.Source source) {
-        return switch (source) {
+    /** Returns where a new topic has its value from. */
+    static byte getSource(TopicConfig topic, TopicSetting setting, Map<String, String> dynamicDefaults) {
+        return switch (topic.getSource(setting)) {
             case TOPIC -> ConfigSource.TOPIC_CONFIG.id();
-            case BROKER -> ConfigSource.STATIC_BROKER_CONFIG.id();
+            case BROKER ->
+                dynamicDefaults.containsKey(setting.getName())
+                        ? ConfigSource.DYNAMIC_DEFAULT_BROKER_CONFIG.id()
+                        : ConfigSource.STATIC_BROKER_CONFIG.id();
             case DEFAULT -> ConfigSource.DEFAULT_CONFIG.id();
         };
     }
@@ -100,10 +107,11 @@ public final class DescribeConfigsApi implements ApiFamily {
                 .setErrorMessage(null);
         ErrorSink errors = (code, message) -> result.setErrorCode(code).setErrorMessage(message);
         ConfigResource.Type type = ConfigResource.Type.forId(resource.resourceType());
-        TopicInfo topic = shards.getImage().topicsByName().get(name);
+        ClusterImage image = shards.getImage();
+        TopicInfo topic = image.topicsByName().get(name);
         if (type == ConfigResource.Type.TOPIC && !permissions.isAllowedOnTopic(AclOperation.DESCRIBE_CONFIGS, name)) {
             errors.setTopicRejection();
-        } else if (type == ConfigResource.Type.BROKER
+        } else if ((type == ConfigResource.Type.BROKER || type == ConfigResource.Type.BROKER_LOGGER)
                 && !permissions.isAllowedOnCluster(AclOperation.DESCRIBE_CONFIGS)) {
             errors.setError(Errors.CLUSTER_AUTHORIZATION_FAILED, null);
         } else if (type == ConfigResource.Type.GROUP
@@ -114,11 +122,14 @@ public final class DescribeConfigsApi implements ApiFamily {
                 result.configs().add(describeGroupSetting(name, setting));
             }
         } else if (type == ConfigResource.Type.TOPIC && topic != null) {
+            Map<String, String> dynamicDefaults = image.overrides().getTopicDefaults();
             for (TopicSetting setting : TopicSetting.values()) {
-                result.configs().add(describeTopicSetting(topic.config(), setting));
+                result.configs().add(describeTopicSetting(topic.config(), setting, dynamicDefaults));
             }
         } else if (type == ConfigResource.Type.TOPIC) {
             errors.setUnknownTopic(name, shards.getImage());
+        } else if (type == ConfigResource.Type.BROKER_LOGGER) {
+            errors.reportExceptions(() -> result.configs().addAll(loggers.describeLoggers(name)));
         } else if (type != ConfigResource.Type.BROKER) {
             errors.setError(Errors.INVALID_REQUEST, "Resource type " + type + " is not supported");
         } else if (name.equals(Integer.toString(config.brokerId()))) {
@@ -156,47 +167,54 @@ public final class DescribeConfigsApi implements ApiFamily {
         return entry;
     }
 
+    /** Puts the dynamic values before those of the file, which {@code result} already has. */
     private void addDynamicSettings(DescribeConfigsResult result, int brokerId) {
         BrokerOverrides overrides = shards.getImage().overrides();
         for (BrokerSetting setting : BrokerSetting.values()) {
             String name = setting.getName();
-            String value = overrides.findValue(brokerId, setting);
-            if (value == null) {
+            List<DescribeConfigsSynonym> synonyms = new ArrayList<>();
+            if (brokerId != BrokerOverrides.CLUSTER_DEFAULT) {
+                addSynonym(synonyms, name, overrides.getValues(brokerId).get(name), ConfigSource.DYNAMIC_BROKER_CONFIG);
+            }
+            addSynonym(
+                    synonyms,
+                    name,
+                    overrides.findValue(BrokerOverrides.CLUSTER_DEFAULT, setting),
+                    ConfigSource.DYNAMIC_DEFAULT_BROKER_CONFIG);
+            result.configs().stream()
+                    .filter(entry -> entry.name().equals(name))
+                    .forEach(entry -> synonyms.addAll(entry.synonyms()));
+            if (synonyms.isEmpty()) {
                 continue;
             }
-            boolean isClusterDefault = brokerId == BrokerOverrides.CLUSTER_DEFAULT
-                    || !overrides.getValues(brokerId).containsKey(name);
-            byte source = (isClusterDefault
-                            ? ConfigSource.DYNAMIC_DEFAULT_BROKER_CONFIG
-                            : ConfigSource.DYNAMIC_BROKER_CONFIG)
-                    .id();
+            result.configs().removeIf(entry -> entry.name().equals(name));
             result.configs()
                     .add(new DescribeConfigsResourceResult()
                             .setName(name)
-                            .setValue(value)
-                            .setConfigSource(source)
+                            .setValue(synonyms.getFirst().value())
+                            .setConfigSource(synonyms.getFirst().source())
                             .setConfigType(
                                     ConfigType.valueOf(setting.getType().name()).id())
                             .setDocumentation(setting.getDocumentation())
-                            .setSynonyms(List.of(new DescribeConfigsSynonym()
-                                    .setName(name)
-                                    .setValue(value)
-                                    .setSource(source))));
+                            .setSynonyms(synonyms));
         }
     }
 
     /** A value that is not this broker's default is the topic's own, even if the topic got it as a default. */
-    private DescribeConfigsResourceResult describeTopicSetting(TopicConfig topic, TopicSetting setting) {
+    private DescribeConfigsResourceResult describeTopicSetting(
+            TopicConfig topic, TopicSetting setting, Map<String, String> dynamicDefaults) {
         String name = setting.getName();
         String brokerName = setting.getBrokerSettingName();
         List<DescribeConfigsSynonym> synonyms = new ArrayList<>();
         Map<String, String> brokerDefaults = config.topicDefaults().settings();
         String value = topic.getValue(setting);
-        if (topic.overrides().containsKey(name) || !value.equals(setting.getValueOrDefault(brokerDefaults))) {
-            addSynonym(synonyms, name, value, TopicConfig.Source.TOPIC);
+        if (topic.overrides().containsKey(name)
+                || !value.equals(dynamicDefaults.getOrDefault(name, setting.getValueOrDefault(brokerDefaults)))) {
+            addSynonym(synonyms, name, value, ConfigSource.TOPIC_CONFIG);
         }
-        addSynonym(synonyms, brokerName, brokerDefaults.get(name), TopicConfig.Source.BROKER);
-        addSynonym(synonyms, brokerName, setting.getDefaultValue(), TopicConfig.Source.DEFAULT);
+        addSynonym(synonyms, brokerName, dynamicDefaults.get(name), ConfigSource.DYNAMIC_DEFAULT_BROKER_CONFIG);
+        addSynonym(synonyms, brokerName, brokerDefaults.get(name), ConfigSource.STATIC_BROKER_CONFIG);
+        addSynonym(synonyms, brokerName, setting.getDefaultValue(), ConfigSource.DEFAULT_CONFIG);
         return new DescribeConfigsResourceResult()
                 .setName(name)
                 .setValue(value)
@@ -208,23 +226,23 @@ public final class DescribeConfigsApi implements ApiFamily {
 
     private static DescribeConfigsResourceResult describeBrokerSetting(
             String name, KafkaServerConfig.BrokerSetting setting) {
-        TopicConfig.Source source = setting.isDefault() ? TopicConfig.Source.DEFAULT : TopicConfig.Source.BROKER;
+        ConfigSource source = setting.isDefault() ? ConfigSource.DEFAULT_CONFIG : ConfigSource.STATIC_BROKER_CONFIG;
         DescribeConfigsResourceResult entry = new DescribeConfigsResourceResult()
                 .setName(name)
                 .setValue(setting.value())
                 .setReadOnly(true)
                 .setIsSensitive(setting.value() == null)
-                .setConfigSource(convertSource(source))
+                .setConfigSource(source.id())
                 .setDocumentation(null);
         addSynonym(entry.synonyms(), name, setting.value(), source);
         return entry;
     }
 
     private static void addSynonym(
-            List<DescribeConfigsSynonym> synonyms, String name, @Nullable String value, TopicConfig.Source source) {
+            List<DescribeConfigsSynonym> synonyms, String name, @Nullable String value, ConfigSource source) {
         if (value != null) {
             synonyms.add(
-                    new DescribeConfigsSynonym().setName(name).setValue(value).setSource(convertSource(source)));
+                    new DescribeConfigsSynonym().setName(name).setValue(value).setSource(source.id()));
         }
     }
 }

@@ -252,7 +252,7 @@ public final class TopicApis implements ApiFamily {
                 topic.name(), topic.numPartitions(), topic.replicationFactor(), assignments, settings);
     }
 
-    private static void describeCreatedTopic(
+    private void describeCreatedTopic(
             CreateTopicsRequest.CreatedTopic topic, CreatableTopicResult result, Permissions permissions) {
         result.setTopicId(TopicReference.convertToUuid(topic.topicId()));
         if (!permissions.hasTopicOperation(AclOperation.DESCRIBE_CONFIGS, result.name())) {
@@ -260,13 +260,13 @@ public final class TopicApis implements ApiFamily {
             return;
         }
         result.setNumPartitions(topic.partitionCount()).setReplicationFactor((short) topic.replicationFactor());
+        Map<String, String> dynamicDefaults = shards.getImage().overrides().getTopicDefaults();
         for (TopicSetting setting : TopicSetting.values()) {
             result.configs()
                     .add(new CreatableTopicConfigs()
                             .setName(setting.getName())
                             .setValue(topic.config().getValue(setting))
-                            .setConfigSource(DescribeConfigsApi.convertSource(
-                                    topic.config().getSource(setting))));
+                            .setConfigSource(DescribeConfigsApi.getSource(topic.config(), setting, dynamicDefaults)));
         }
     }
 }

@@ -93,6 +93,11 @@ public final class NodeConfig {
         return connectionBudget.getMaxUnidentifiedCount();
     }
 
+    /** The highest {@code max.connections} that the limit of open files covers. */
+    public int getMaxSupportedConnectionCount() {
+        return connectionBudget.getMaxClientCount();
+    }
+
     public NodeSecurity getSecurity() {
         return security;
     }

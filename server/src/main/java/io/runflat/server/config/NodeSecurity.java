@@ -23,7 +23,6 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A node's validated security settings, with its keys and certificates loaded. */
@@ -195,8 +194,7 @@ public final class NodeSecurity {
                 new SecurityConfig.Limits(
                         maxConnectionCount,
                         values.getValue(SecuritySettings.MAX_CONNECTIONS_PER_IP),
-                        values.findValue(SecuritySettings.CONNECTION_OVERRIDES).orElse(List.of()).stream()
-                                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+                        values.findValue(SecuritySettings.CONNECTION_OVERRIDES).orElse(Map.of()),
                         values.getValue(SecuritySettings.MAX_RECEIVE_SIZE),
                         getHandshakeTimeoutMs(),
                         values.getValue(SecuritySettings.FAILURE_DELAY_MS),

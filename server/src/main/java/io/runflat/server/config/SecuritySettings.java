@@ -6,6 +6,7 @@ import static io.runflat.server.config.ValueFormat.createChoice;
 import static io.runflat.server.config.ValueFormat.createIntRange;
 import static java.lang.Integer.MAX_VALUE;
 
+import io.runflat.common.AddressLimits;
 import io.runflat.kafka.security.PrincipalMapper;
 import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.metadata.security.Acl;
@@ -178,10 +179,10 @@ final class SecuritySettings {
             createIntRange(0, MAX_VALUE),
             LIMITS.maxConnectionCountPerAddress(),
             "The same limit for each client address.");
-    static final Setting<List<Map.Entry<InetAddress, Integer>>> CONNECTION_OVERRIDES = define(
+    static final Setting<Map<InetAddress, Integer>> CONNECTION_OVERRIDES = define(
             "max.connections.per.ip.overrides",
             BROKER,
-            ValueFormat.createList("IP_ADDRESS:COUNT", SecuritySettings::parseOverride, Map.Entry::getKey),
+            new ValueFormat<>(AddressLimits.FORMAT, AddressLimits::parseLimits),
             null,
             "Replaces `max.connections.per.ip` for these addresses.");
 
@@ -204,13 +205,6 @@ final class SecuritySettings {
             throw new IllegalArgumentException();
         }
         return principals;
-    }
-
-    private static Map.Entry<InetAddress, Integer> parseOverride(String text) {
-        int separatorIndex = text.lastIndexOf(':');
-        return Map.entry(
-                InetAddress.ofLiteral(text.substring(0, Math.max(separatorIndex, 0))),
-                createIntRange(0, MAX_VALUE).parser().apply(text.substring(separatorIndex + 1)));
     }
 
     private static <T> Setting<T> define(

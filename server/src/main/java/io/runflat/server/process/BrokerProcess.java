@@ -11,6 +11,8 @@ import io.runflat.kafka.group.GroupApis;
 import io.runflat.kafka.record.BatchFilter;
 import io.runflat.kafka.security.ConnectionCounter;
 import io.runflat.kafka.transaction.TransactionApis;
+import io.runflat.lifecycle.MetadataListener;
+import io.runflat.metadata.BrokerOverrides;
 import io.runflat.objectstore.BlockingObjectStore;
 import io.runflat.objectstore.PooledObjectStore;
 import io.runflat.replication.compaction.CompactionWorker;
@@ -37,6 +39,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +88,11 @@ final class BrokerProcess extends NodeProcess {
                 List.of(
                         new GroupApis(node.getGroupCoordinators(), node.getShards()),
                         new TransactionApis(node.getGroupCoordinators().getTransactions(), node.getShards())),
-                new KafkaEnvironment(Runtime.getRuntime().maxMemory(), ThreadEventLoop::start, new SecureRandom()));
+                new KafkaEnvironment(
+                        Runtime.getRuntime().maxMemory(),
+                        ThreadEventLoop::start,
+                        new SecureRandom(),
+                        host.logLevels()));
         node.getLifecycle().getPeerMonitor().setUnresponsivePeerListener(kafkaServer::triggerMetadataRefresh);
         RequestMetrics requests = kafkaServer.getMetrics();
         node.getLifecycle()
@@ -108,8 +115,9 @@ final class BrokerProcess extends NodeProcess {
             Consumer<Channel> clientInitializer = channel -> acceptClient(started, channel, name);
             if (name.equals(config.getListeners().internalName())) {
                 // The limits apply once a channel turns out to be a client's, so that clients cannot exclude
-                // replication.
-                Consumer<Channel> limitedInitializer = connections.limitInitializer(clientInitializer);
+                // replication. As in Kafka, it stays open to operators if clients have a listener of their own.
+                Consumer<Channel> limitedInitializer = connections.limitInitializer(
+                        clientInitializer, config.getListeners().bound().size() > 1);
                 listenerBinder.bindListener(
                         name,
                         listener.getValue(),
@@ -128,7 +136,20 @@ final class BrokerProcess extends NodeProcess {
             }
         }
         components = started;
-        node.start(kafkaServer.getMetadataListener()).join();
+        node.start(addLimitUpdates(kafkaServer.getMetadataListener(), connections))
+                .join();
+    }
+
+    /** A change of the connection limits thus applies before the controller acknowledges it. */
+    private MetadataListener addLimitUpdates(MetadataListener frontEnd, ConnectionCounter connections) {
+        AtomicReference<BrokerOverrides> applied = new AtomicReference<>(BrokerOverrides.EMPTY);
+        return (image, onApplied) -> {
+            BrokerOverrides overrides = image.overrides();
+            if (!overrides.valuesByBroker().equals(applied.getAndSet(overrides).valuesByBroker())) {
+                connections.applyOverrides(overrides, config.getNodeId(), config.getMaxSupportedConnectionCount());
+            }
+            frontEnd.applyImage(image, onApplied);
+        };
     }
 
     @Override

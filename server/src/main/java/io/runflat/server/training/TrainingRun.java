@@ -1,5 +1,6 @@
 package io.runflat.server.training;
 
+import io.runflat.kafka.config.LogLevels;
 import io.runflat.kafka.training.TrainingClient;
 import io.runflat.server.config.Machine;
 import io.runflat.server.config.NodeConfig;
@@ -84,8 +85,8 @@ public final class TrainingRun {
         Machine machine =
                 new Machine(2, NODE_MEMORY_BYTES, Machine.detectMachine().maxOpenFileCount());
         NodeConfig config = NodeConfig.parseEntries(PropertiesFile.readEntries(configFile, _ -> {}), machine, _ -> {});
-        NodeProcess process =
-                NodeProcess.create(configFile, config, new HostAccess(sockets, MAX_VOLUME_BYTES), fatalErrorHandler);
+        NodeProcess process = NodeProcess.create(
+                configFile, config, new HostAccess(sockets, MAX_VOLUME_BYTES, LogLevels.NONE), fatalErrorHandler);
         process.start();
         return process;
     }

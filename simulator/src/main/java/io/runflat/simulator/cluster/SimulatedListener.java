@@ -4,6 +4,7 @@ import io.runflat.common.EventLoop;
 import io.runflat.kafka.KafkaEnvironment;
 import io.runflat.kafka.KafkaServer;
 import io.runflat.kafka.config.KafkaServerConfig;
+import io.runflat.kafka.config.LogLevels;
 import io.runflat.kafka.group.GroupApis;
 import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.kafka.transaction.TransactionApis;
@@ -50,7 +51,8 @@ final class SimulatedListener {
                 new KafkaEnvironment(
                         HEAP_BYTES,
                         _ -> workerLoop,
-                        broker.cluster.getScheduler().createRandom()));
+                        broker.cluster.getScheduler().createRandom(),
+                        LogLevels.NONE));
         node.getLifecycle().getPeerMonitor().setUnresponsivePeerListener(server::triggerMetadataRefresh);
         for (int index = 0; index < broker.cluster.getConfig().maxShardCount(); index++) {
             Shard shard = shards.get(index % shards.size());
