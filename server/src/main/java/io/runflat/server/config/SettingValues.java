@@ -1,5 +1,6 @@
 package io.runflat.server.config;
 
+import io.runflat.kafka.config.ConfigVariables;
 import io.runflat.kafka.config.KafkaServerConfig.BrokerSetting;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,23 +21,40 @@ final class SettingValues {
     private static final Pattern OVERRIDE_KEY =
             Pattern.compile(Pattern.quote(SecuritySettings.LISTENER_PREFIX) + "([\\w-]+)\\.(.+)");
 
+    /** A variable with quotes around it or a comment after it, which would become part of a secret. */
+    private static final Pattern QUOTED_VARIABLE = Pattern.compile("[\"'\\p{Pi}]\\$\\{.*|.*}\\s+#.*");
+
     private final Map<String, String> explicitValues = new HashMap<>();
     private final Map<String, String> derivedDefaults = new HashMap<>();
 
     /** By listener name and then by setting name. */
     private final SortedMap<String, Map<String, String>> listenerOverrides = new TreeMap<>();
 
-    private SettingValues() {}
+    /** What the file has for each value with a variable, by key. Errors show this instead of the value. */
+    private final Map<String, String> unresolvedValues = new HashMap<>();
+
+    private final ConfigVariables variables;
+
+    private SettingValues(Map<String, String> entries) {
+        try {
+            variables = new ConfigVariables(entries);
+        } catch (IllegalArgumentException e) {
+            throw new ConfigException(Setting.escapeInvisible(String.valueOf(e.getMessage())), e);
+        }
+    }
 
     /** @throws ConfigException that lists every unknown, invalid and missing setting */
     static SettingValues validateEntries(Map<String, String> entries, Consumer<String> warningHandler) {
-        SettingValues values = new SettingValues();
+        SettingValues values = new SettingValues(entries);
         List<String> problems = new ArrayList<>();
         String position = "at the start of the file";
         boolean followsSecret = false;
         boolean hasPemLines = entries.keySet().stream().anyMatch(MisplacedSecrets::isPemLine);
         for (Map.Entry<String, String> entry : entries.entrySet()) {
             String key = entry.getKey();
+            if (ConfigVariables.isProviderKey(key)) {
+                continue;
+            }
             Matcher override = OVERRIDE_KEY.matcher(key);
             String name = override.matches() ? override.group(2) : key;
             boolean isKnown = Settings.findSetting(name) != null || UnknownSettings.isKafkaSetting(key);
@@ -116,7 +134,8 @@ final class SettingValues {
     /** Returns a problem with the value of {@code setting} that involves other settings. */
     ConfigException createConflict(Setting<?> setting, String problem) {
         return new ConfigException(findExplicitText(setting.name())
-                        .map(text -> "Invalid " + setting.name() + "=" + text)
+                        .map(text ->
+                                "Invalid " + setting.name() + "=" + unresolvedValues.getOrDefault(setting.name(), text))
                         .orElse("Missing " + setting.name())
                 + ": " + problem);
     }
@@ -165,8 +184,40 @@ final class SettingValues {
             // These empty values mean "off", not "default".
             target.put(name, text);
         } else if (!text.isEmpty() || !mayBeEmpty) {
-            setting.createOverride(key).parseValue(text);
-            target.put(name, text);
+            target.put(name, resolveValue(setting.createOverride(key), text));
         }
+    }
+
+    /** Returns the valid value that {@code text} stands for. */
+    private String resolveValue(Setting<?> setting, String text) {
+        String value;
+        try {
+            value = variables.resolveVariables(text);
+        } catch (IllegalArgumentException e) {
+            throw new ConfigException(
+                    "Invalid " + setting.name() + ": " + Setting.escapeInvisible(String.valueOf(e.getMessage())), e);
+        }
+        if (value.equals(text)) {
+            setting.parseValue(text);
+            return text;
+        }
+        if (!setting.isSecret()) {
+            // The variable may name a secret by mistake, and a parser's error quotes its input.
+            String problem = "Invalid " + setting.name() + "=" + Setting.escapeInvisible(text) + ": ";
+            if (MisplacedSecrets.containsSecret(value)) {
+                throw new ConfigException(problem + "the substituted value contains a private key or a secret setting");
+            }
+            try {
+                setting.parseValue(value);
+            } catch (ConfigException _) {
+                throw new ConfigException(problem + "the substituted value is not shown; expected "
+                        + setting.format().description() + ", without quotes, comments or invisible characters");
+            }
+            unresolvedValues.put(setting.name(), text);
+        } else if (QUOTED_VARIABLE.matcher(text).matches()) {
+            throw new ConfigException(
+                    "Invalid " + setting.name() + ": a variable takes no quotes, and a comment needs its own line");
+        }
+        return value;
     }
 }

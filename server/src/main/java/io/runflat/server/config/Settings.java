@@ -13,6 +13,7 @@ import io.runflat.controller.balance.BalancerConfig;
 import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.controller.validation.TopicValidation;
 import io.runflat.groups.model.GroupConfig;
+import io.runflat.kafka.config.ConfigVariables;
 import io.runflat.metadata.BalancerMode;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicSetting;
@@ -105,6 +106,12 @@ final class Settings {
             ValueFormat.BOOLEAN,
             null,
             "Whether `metrics.listener` shows client IDs and user names. Default: only while ACLs are off.");
+    static final Setting<List<String>> CONFIG_PROVIDERS = define(
+            ConfigVariables.PROVIDERS_KEY,
+            null,
+            ValueFormat.createList("names", ValueFormat.TEXT.parser(), name -> name),
+            null,
+            "The providers of [variables](#variables).");
     static final Setting<Path> FAULT_INJECTION_CONTROL_FILE = define(
             "fault.injection.control.file",
             null,

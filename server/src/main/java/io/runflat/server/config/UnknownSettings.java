@@ -24,7 +24,6 @@ final class UnknownSettings {
             "principal.builder.class", "there are no principal plugins; use ssl.principal.mapping.rules",
             "alter.config.policy.class.name", "there are no policy plugins",
             "create.topic.policy.class.name", "there are no policy plugins",
-            "config.providers", "variables in values are not substituted",
             "metadata.log.dir", "a controller stores its metadata in log.dirs");
 
     private static final Map<String, String> REPLACEMENTS = Map.of(
