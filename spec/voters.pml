@@ -1,5 +1,5 @@
 /*
- * Online changes of the controllers' voter set. NOT BUILT: journal/decisions/voter-changes.md has the design and its rules.
+ * Online changes of the controllers' voter set. journal/decisions/voter-changes.md has the design and its rules.
  *
  * A change is three entries: the intent, and the joint and final configurations of Ratis. Every entry also stands for a
  * decision. Any controller may lag forever, and a removed one keeps running. The brokers are one value, the last entry

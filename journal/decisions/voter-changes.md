@@ -1,6 +1,6 @@
 # Changing the voter set online
 
-**This is a design. Nothing of it is built.** `spec/voters.pml` checks it.
+`spec/voters.pml` checks this design. The [implementation](#implementation) differs in the listed points.
 
 ## Problem
 
@@ -10,7 +10,7 @@ Neither is a fault. Together with one old disk, they can be a majority of a form
 
 ## What Ratis 3.3.0 does
 
-Read in the source at the tag `ratis-3.3.0`; none of it was run.
+Read in the source at the tag `ratis-3.3.0`.
 
 | Ratis | Consequence |
 |---|---|
@@ -73,23 +73,44 @@ Rule 14 is for progress, and the others are for safety. The gate's term and posi
 | Only the target set in the gate | Safe with one old disk in the searches that were run, so rule 7 was removed. Two wiped disks then gave a counterexample |
 | Rule 14 only for the voters that stay | The model found a leaving voter that had missed the previous change, and whose vote was needed |
 
-## Classes
+## Implementation
 
-| Class | Change |
+| Rules | Class |
 |---|---|
-| `VoterSet` (new, `controller-protocol`) | The current, target and joint sets with endpoints, and all majority and witness predicates |
-| `MetadataRecord`, `MetadataState`, `ClusterVersion` | Intent, cancellation and completion; the removed IDs; a named level, since every controller must understand them first |
-| `VoterControl` (new), `ActiveController`, `MetadataLog` | The steps above, and rules 1 to 3 and 10 to 12. `WitnessTracker` must count brokers for an intent even if the controllers have witnessed it |
-| `LogSummary`, `MemberHistory`, `LogRecovery`, `RaftSegmentScanner` | A trailing `VoterSet` as of the log's end, from unapplied intents and configuration entries too |
-| `StartupGate`, `PeerStatusPoller`, `RatisMetadataLog` | Rules 4 to 8. The poller follows the sets in the responses. A non-member's log counts, but not its response |
-| `RedundantIndex`, `QuorumConfirmation`, `LeaderLossDetector`, `LeaderWatchdog` | Use the leader's current configuration, and ignore staged peers |
-| `FollowerAppender` | Rule 14, for snapshots too, and the staging flag |
-| `SnapshotStore`, `SnapshotChunks`, `MetadataStateMachine`, `MemberDirectory` | Rule 13. The snapshot file has the configuration, and recovery rewrites `raft-meta.conf` from it, because Ratis writes the two separately |
-| `QuorumIdentity`, `PeerServer`, `PeerClient`, `QuorumConfig` | The identity is the cluster ID; the formation ID already separates histories. Endpoints come from the `VoterSet` |
-| `QuorumMember` | Builds Ratis's group after the gate, from its sets. A shutdown after a removal is no error |
-| `ClusterVersionControl`, `Controller`, `ControllerLocator`, `DescribeQuorumApi` | Use the logged set. Brokers also drop removed voters |
-| `Settings`, `NodeConfig`, `kafka.admin`, `ControllerRequest` | `controller.quorum.bootstrap.servers`, AddRaftVoter and RemoveRaftVoter. A record replaces `VoterReloader` for new addresses |
-| `SimulatedQuorum` | Runs the real gate, with the faults of the model |
+| 1 to 3, 10 to 12 | `VoterControl`, with `RedundantIndex` for the followers' positions |
+| 4 to 8 | `StartupGate`, from the `VoterSet` in each `LogSummary` |
+| 9 | `RedundantIndex`; `QuorumConfirmation` does the same for leases |
+| 13 | `SnapshotStore`, `SnapshotChunks`, `MemberDirectory` |
+| 14 | `ReplicationOrder` |
+
+| Difference from the design or the model | Reason |
+|---|---|
+| The gate keeps both sets until the completion record, not the final configuration | It is stricter, and a summary needs no configuration entries |
+| A new leader appends the final configuration in place of a joint one | Ratis's first entry of a term drops the old set. The first reading missed that. `QuorumSimulation` has this step, and the model does not |
+| A joining voter gets the joint entry first, and a leaving one only if the commit needs it | The model lets both vote. In Ratis, a server outside its newest set shuts down at its election timeout, so the leader's crash would leave no quorum. Found by reading |
+| A snapshot's configuration has the snapshot's last index, and a follower drops it from an obsolete request | Ratis adopts it even from a deposed leader, and keeps conflicting entries below a snapshot |
+| A shutdown by Ratis restarts the member, whose gate then exits if it was removed | The configuration that caused it may be uncommitted |
+| A new controller omits itself from `controller.quorum.voters`; there is no `controller.quorum.bootstrap.servers` | Requests between controllers carry the target's ID |
+| The configured IDs must still match until a log has a `VoterSet`, and configured addresses override logged ones | Formation and the move of a controller stay as they were |
+| A new controller writes `meta.properties` | The stock tool reads a directory ID from it |
+| The broker retries a request whose outcome is unknown | Removing the active controller always ends its term, and the tool does not retry |
+
+The first run failed because Ratis rejects a group that lacks the local server, unless it is empty. Reading then found two more defects:
+
+| Defect | Fix | Rejected option |
+|---|---|---|
+| While a snapshot was loading, a status had the log's end and the voter set of an earlier prefix, against rules 1 and 5 | That status fails, and the peer polls again | Comparing versions: a follower that has just installed the snapshot knows no higher one |
+| Ratis runs `setConfigurationAsync` on its executor and checks no term, so a call that is delayed across two elections could follow a cancellation | The call returns only after Ratis has started or rejected the change. The member requests no vote from its term check until then | Holding Ratis's lock around the call deadlocks with that executor |
+
+| Check | Result |
+|---|---|
+| `VoterChangeIT` | The stock tool goes from 3 to 5 and back, through a kill of the active controller, an old and an empty disk, and the removal of the active controller |
+| The mutations `voters-*`, at least one per rule | Unit tests detect each |
+| `QuorumSimulationTest`: the real gate on an abstract Raft, 3,000 seeds | Passes. It detects only 2 of the 6 mutations of rules 4 to 9 (`target-set`, `witness-set`) |
+| `VoterChurn.java` of commit e0482ed9, before these two fixes: 40 changes on real processes while topics are created, each with a `kill -9` | All succeed; 32 kills hit a pending change. The next topic takes at most 390 ms, and all 1,013 exist after a full restart |
+
+The cluster simulator's `SimulatedQuorum` has neither the gate nor voter changes. No test covers TLS, pauses, network partitions or produce load during a change,
+a joining voter that needs a snapshot, or `dropObsoleteConfiguration`.
 
 ## What the model checks
 

@@ -3,6 +3,7 @@ package io.runflat.controller;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.ScheduledTask;
+import io.runflat.control.log.MetadataLog;
 import io.runflat.control.log.MetadataWriter;
 import io.runflat.control.ordering.AdminResources;
 import io.runflat.control.ordering.ResourceAccess;
@@ -15,6 +16,7 @@ import io.runflat.control.protocol.AlterQuotasRequest;
 import io.runflat.control.protocol.AlterReassignmentsRequest;
 import io.runflat.control.protocol.AlterReplicaDirectoriesRequest;
 import io.runflat.control.protocol.AlterTopicConfigsRequest;
+import io.runflat.control.protocol.AlterVotersRequest;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ControllerRequest;
 import io.runflat.control.protocol.ControllerServices;
@@ -106,6 +108,7 @@ final class ActiveController {
     private final GroupConfigControl groupConfigs;
     private final Revocations revocations;
     private final SecurityControl security;
+    private final VoterControl voters;
     private @Nullable ScheduledTask tickTask;
     private long lastTickMs;
 
@@ -115,7 +118,9 @@ final class ActiveController {
             Executor plannerExecutor,
             Transport transport,
             RandomGenerator random,
-            MetadataWriter writer) {
+            MetadataWriter writer,
+            MetadataLog log,
+            WitnessTracker witnesses) {
         this.config = config;
         this.loop = loop;
         this.random = random;
@@ -133,7 +138,9 @@ final class ActiveController {
                 loop);
         this.responses = new PendingResponses(writer, brokers::getLowestAppliedVersion);
         this.registrations = new BrokerRegistrations(writer, brokers, partitions);
-        this.clusterVersion = new ClusterVersionControl(config.nodeId(), config.voters(), writer, transport, loop);
+        this.voters = new VoterControl(config, writer, log, witnesses::getDurableVersion, responses);
+        this.clusterVersion =
+                new ClusterVersionControl(config.nodeId(), voters::getCurrentVoters, writer, transport, loop);
         this.proposals = new IsrProposals(state, partitions);
         this.recoveries = new RecoveryElections(config.recoveryWaitMs(), state, partitions);
         this.preferredElections = new PreferredElections(
@@ -183,6 +190,7 @@ final class ActiveController {
         writer.close();
         brokers.close();
         clusterVersion.close();
+        voters.failAll();
         responses.failAll();
         deferredRequests.failAll();
         adminQueue.failAll();
@@ -238,6 +246,7 @@ final class ActiveController {
         balancer.handleTick(brokers.hasUnresponsiveBroker());
         preferredElections.advanceTime(elapsedMs, brokers.hasUnresponsiveBroker());
         clusterVersion.advanceTime(elapsedMs);
+        voters.advanceTime(elapsedMs);
         topicConfigs.applyBrokerDefaults();
         tombstones.advanceTime(elapsedMs);
         replacedIsrs.advanceTime(elapsedMs);
@@ -263,6 +272,7 @@ final class ActiveController {
             case ReportRemoteStoreRequest request ->
                 serveRequest(request, _ -> RemoteStorageControl.applyReport(writer, request), responder);
             case DescribeQuorumRequest request -> serveRequest(request, _ -> describeQuorum(), responder);
+            case AlterVotersRequest request -> voters.alterVoters(request, responder);
             case CreateTopicsRequest request ->
                 deferredRequests.runOrDefer(
                         () -> brokers.hasStartingBroker()
@@ -460,7 +470,7 @@ final class ActiveController {
                 writer.getTerm(),
                 writer.getCommittedIndex(),
                 writer.getCommittedVersion(),
-                config.voters(),
+                voters.getCurrentVoters(),
                 brokers.describeSessions(),
                 config.placementWidth(),
                 writer.getMatchIndexes(),

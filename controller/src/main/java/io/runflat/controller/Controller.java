@@ -22,6 +22,7 @@ import io.runflat.controller.service.MetadataFeed;
 import io.runflat.controller.service.RequestService;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.MetadataRecord.VoterSet;
 import io.runflat.metadata.MetadataState;
 import io.runflat.transport.Transport;
 import java.util.List;
@@ -349,7 +350,7 @@ public final class Controller {
             newWriter.flushBatch();
             return;
         }
-        active = new ActiveController(config, loop, plannerExecutor, transport, random, newWriter);
+        active = new ActiveController(config, loop, plannerExecutor, transport, random, newWriter, log, witnesses);
         active.start();
         disconnectedBrokerIds.forEach(active::handleDisconnect);
         clusterTime = new ClusterTimeControl(config.witnessIntervalMs(), loop, random, committed, newWriter);
@@ -384,6 +385,7 @@ public final class Controller {
     }
 
     private ControllerStatus createStatus(ControllerStatus.Role role) {
+        VoterSet voterSet = committed.getState().findVoterSet();
         return new ControllerStatus(
                 role,
                 term,
@@ -392,7 +394,7 @@ public final class Controller {
                 committed.getVersion(),
                 /* lease= */ null,
                 /* clockReading= */ null,
-                config.voters(),
+                voterSet == null ? config.voters() : voterSet.resolveEndpoints(config.voters()),
                 config.nodeId(),
                 /* historyRejection= */ null);
     }

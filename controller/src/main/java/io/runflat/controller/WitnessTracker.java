@@ -49,6 +49,10 @@ final class WitnessTracker {
         }
     }
 
+    long getDurableVersion(int brokerId) {
+        return durableVersionsByBroker.getOrDefault(brokerId, 0L);
+    }
+
     void clearBrokerHistories() {
         durableVersionsByBroker.clear();
     }
@@ -66,7 +70,7 @@ final class WitnessTracker {
             }
             committed.raiseWitnessedVersion(commit.version());
         }
-        committed.countBrokerWitnesses(brokerId -> durableVersionsByBroker.getOrDefault(brokerId, 0L));
+        committed.countBrokerWitnesses(this::getDurableVersion);
         removeWitnessedCommits();
         logLongWait();
         return committed.getWitnessedVersion() > previousVersion;

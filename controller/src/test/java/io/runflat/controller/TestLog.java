@@ -9,6 +9,7 @@ import io.runflat.testkit.SimulationScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** A consensus log whose leader and commits the test controls. */
@@ -25,6 +26,14 @@ final class TestLog {
     private int leaderId = MetadataLog.NO_LEADER;
     private boolean commitsStalled;
     private long redundantIndex = Long.MAX_VALUE;
+
+    /** The followers that report no entry from the given index on. */
+    final Map<Integer, Long> missingIndexesByFollower = new TreeMap<>();
+
+    /** Null while a change is in progress. */
+    Set<Integer> stableVoterIds = TestCluster.VOTERS.keySet();
+
+    final List<Set<Integer>> requestedVoterIds = new ArrayList<>();
 
     TestLog(SimulationScheduler scheduler) {
         this.scheduler = scheduler;
@@ -166,6 +175,24 @@ final class TestLog {
         @Override
         public long getQuorumAgeNanos(long leaderTerm) {
             return isolated ? scheduler.getNowNanos() - isolationTimeNanos : 0;
+        }
+
+        @Override
+        public List<Integer> listFollowersAt(long leaderTerm, long index) {
+            return members.keySet().stream()
+                    .filter(id -> id != leaderId && index < missingIndexesByFollower.getOrDefault(id, Long.MAX_VALUE))
+                    .toList();
+        }
+
+        @Override
+        public Set<Integer> findStableVoterIds() {
+            return stableVoterIds;
+        }
+
+        @Override
+        public void changeVoters(long leaderTerm, Set<Integer> currentIds, Set<Integer> targetIds) {
+            requestedVoterIds.add(Set.copyOf(targetIds));
+            stableVoterIds = null;
         }
 
         @Override

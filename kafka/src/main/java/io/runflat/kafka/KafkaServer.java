@@ -16,6 +16,7 @@ import io.runflat.kafka.admin.DescribeConfigsApi;
 import io.runflat.kafka.admin.DescribeQuorumApi;
 import io.runflat.kafka.admin.LogDirsApi;
 import io.runflat.kafka.admin.QuotaApis;
+import io.runflat.kafka.admin.RaftVoterApis;
 import io.runflat.kafka.admin.ReplicaAdminApis;
 import io.runflat.kafka.admin.ScramCredentialApis;
 import io.runflat.kafka.admin.TopicApis;
@@ -153,6 +154,7 @@ public final class KafkaServer implements AutoCloseable {
                 new ScramCredentialApis(shards, adminChannel),
                 new QuotaApis(shards, adminChannel),
                 new DescribeQuorumApi(adminChannel),
+                new RaftVoterApis(config.clusterId(), adminChannel),
                 new LogDirsApi(config.brokerId(), shards, directories, adminChannel));
         apis.forEach(family -> family.registerHandlers(registry));
         additionalApis.forEach(family -> family.registerHandlers(registry));

@@ -60,6 +60,7 @@ record SchemaRequests(ApiKeys key, TopicInfo topic) {
             case "BOOLEAN" -> false;
             case "INT8" -> createCode(name);
             case "INT16" -> (short) 1;
+            case "UINT16" -> 1;
             case "INT32" -> 0;
             case "INT64" -> 0L;
             case "FLOAT64" -> 1.0;

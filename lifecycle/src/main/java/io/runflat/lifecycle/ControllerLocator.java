@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -121,6 +122,16 @@ final class ControllerLocator {
         });
     }
 
+    /** A controller that is added later is announced again. */
+    private void removeOtherVoters(Set<Integer> voterIds) {
+        for (Voter voter : List.copyOf(voters)) {
+            if (!voter.equals(active) && !voterIds.contains(voter.nodeId)) {
+                voters.remove(voter);
+                voter.link.disconnect();
+            }
+        }
+    }
+
     private void selectController() {
         Selection best = null;
         long bestTerm = -1;
@@ -209,6 +220,9 @@ final class ControllerLocator {
                     status.role() != ControllerStatus.Role.STANDBY && member.acceptController(nodeId, status);
             activeStatus = accepted && status.role() == ControllerStatus.Role.ACTIVE ? status : null;
             selectController();
+            if (equals(active) && status.voters() != null) {
+                removeOtherVoters(status.voters().keySet());
+            }
         }
 
         @Override

@@ -64,5 +64,8 @@ public final class ClusterVersion {
     /** Brokers report their load, and the metadata has {@link Placements}. */
     public static final int BALANCING = 4;
 
+    /** The metadata may hold a {@link MetadataRecord.VoterSet}, which replaces the configured voters. */
+    public static final int VOTER_CHANGES = 4;
+
     private ClusterVersion() {}
 }

@@ -1,6 +1,7 @@
 package io.runflat.metadata;
 
 import io.runflat.common.DirectoryId;
+import io.runflat.common.Endpoint;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import io.runflat.common.WireTag;
@@ -12,6 +13,10 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -218,6 +223,30 @@ public sealed interface MetadataRecord {
     /** Adds a topic to {@link RemoteStorageState#deletedTopicIds}, or removes it. */
     @WireTag(71)
     record RemoteTopicDeletion(TopicId id, boolean isPending) implements MetadataRecord {}
+
+    /**
+     * The controllers, from the first change of the configured ones on. Requires {@link ClusterVersion#VOTER_CHANGES}.
+     *
+     * @param target present from the intent of a change until its completion or cancellation
+     * @param removedIds the former voters, which are never added again
+     */
+    @WireTag(90)
+    record VoterSet(
+            Map<Integer, Endpoint> current, @Nullable Map<Integer, Endpoint> target, List<Integer> removedIds)
+            implements MetadataRecord {
+        /** Returns the IDs of the current set, and then those of the target set, if there is one. */
+        public List<Set<Integer>> listIdSets() {
+            return target == null ? List.of(current.keySet()) : List.of(current.keySet(), target.keySet());
+        }
+
+        /** Returns the members of both sets. An address in {@code configuredEndpoints} overrides the logged one. */
+        public SortedMap<Integer, Endpoint> resolveEndpoints(Map<Integer, Endpoint> configuredEndpoints) {
+            SortedMap<Integer, Endpoint> endpoints = new TreeMap<>(current);
+            endpoints.putAll(Objects.requireNonNullElse(target, Map.of()));
+            endpoints.replaceAll(configuredEndpoints::getOrDefault);
+            return endpoints;
+        }
+    }
 
     @WireTag(20)
     record AclAddition(Acl acl) implements MetadataRecord {}

@@ -50,6 +50,7 @@ public final class MetadataState {
     private int initialLeaderEpoch;
     private long nextProducerId;
     private MetadataRecord.@Nullable RunningTime runningTime;
+    private MetadataRecord.@Nullable VoterSet voterSet;
 
     private @Nullable List<BrokerInfo> cachedBrokers;
     private @Nullable PartitionIndex partitionIndex;
@@ -94,6 +95,7 @@ public final class MetadataState {
             case MetadataRecord.InitialLeaderEpoch epoch -> applyInitialLeaderEpoch(epoch);
             case MetadataRecord.NextProducerId next -> nextProducerId = next.producerId();
             case MetadataRecord.RunningTime time -> runningTime = time;
+            case MetadataRecord.VoterSet voters -> voterSet = voters;
             case MetadataRecord.RemoteStoreIdentity identity ->
                 remoteStorage = remoteStorage.withStoreId(identity.storeId());
             case MetadataRecord.RemoteTopicDeletion deletion -> remoteStorage = remoteStorage.withDeletion(deletion);
@@ -179,6 +181,9 @@ public final class MetadataState {
         records.add(new MetadataRecord.NextProducerId(nextProducerId));
         if (runningTime != null) {
             records.add(runningTime);
+        }
+        if (voterSet != null) {
+            records.add(voterSet);
         }
         records.addAll(brokers.values());
         if (!expectedBrokerIds.isEmpty()) {
@@ -295,6 +300,11 @@ public final class MetadataState {
 
     public MetadataRecord.@Nullable RunningTime findRunningTime() {
         return runningTime;
+    }
+
+    /** Returns null until the first change of the configured voters. */
+    public MetadataRecord.@Nullable VoterSet findVoterSet() {
+        return voterSet;
     }
 
     public int getPartitionCount() {

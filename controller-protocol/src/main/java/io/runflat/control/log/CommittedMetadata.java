@@ -103,6 +103,7 @@ public final class CommittedMetadata {
     public static CommittedMetadata createForSummary() {
         return new CommittedMetadata(type -> MetadataRecord.class.isAssignableFrom(type)
                 && type != MetadataRecord.Formation.class
+                && type != MetadataRecord.VoterSet.class
                 && type != MetadataRecord.Broker.class
                 && type != MetadataRecord.BrokerRemoval.class);
     }
@@ -218,6 +219,9 @@ public final class CommittedMetadata {
         CommittedMetadata metadata = createForSummary();
         metadata.version = prefix.version();
         metadata.history = prefix.history();
+        if (prefix.voterSet() != null) {
+            metadata.state.applyRecord(prefix.voterSet());
+        }
         Set<Integer> brokerIds = new TreeSet<>(prefix.brokerIds());
         Consumer<MetadataRecord> applyRecord = record -> {
             switch (record) {
@@ -238,7 +242,8 @@ public final class CommittedMetadata {
                 Math.max(prefix.commitTerm(), endPosition.term()),
                 List.copyOf(brokerIds),
                 prefix.unfencedBrokerIds(),
-                metadata.witnesses.listFormerBrokerIds(committedVersion));
+                metadata.witnesses.listFormerBrokerIds(committedVersion),
+                metadata.state.findVoterSet());
     }
 
     private void applyOrigin(long term, Origin origin) {
@@ -300,7 +305,8 @@ public final class CommittedMetadata {
                         .filter(broker -> !broker.fenced())
                         .map(BrokerInfo::id)
                         .toList(),
-                witnesses.listFormerBrokerIds(committedVersion));
+                witnesses.listFormerBrokerIds(committedVersion),
+                state.findVoterSet());
     }
 
     /** For the replay of a log whose tail may be uncommitted: the highest version that its content proves committed. */

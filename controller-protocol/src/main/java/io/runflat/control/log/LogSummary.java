@@ -1,6 +1,7 @@
 package io.runflat.control.log;
 
 import io.runflat.control.log.MetadataLog.Position;
+import io.runflat.metadata.MetadataRecord.VoterSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param unfencedBrokerIds read only by release 0.3.0
  * @param formerBrokerIds each set of registered brokers that an entry above {@code committedVersion} has replaced; null
  *     from release 0.3.0
+ * @param voterSet the last one up to {@code position}; null until the first change of the configured voters
  */
 public record LogSummary(
         long formationId,
@@ -25,7 +27,8 @@ public record LogSummary(
         long commitTerm,
         List<Integer> brokerIds,
         List<Integer> unfencedBrokerIds,
-        @Nullable List<List<Integer>> formerBrokerIds) {
+        @Nullable List<List<Integer>> formerBrokerIds,
+        @Nullable VoterSet voterSet) {
 
     /**
      * Returns each set of brokers that may have witnessed a version that this log lacks. A later term may have
@@ -59,7 +62,8 @@ public record LogSummary(
                 Math.max(commitTerm, endPosition.term()),
                 brokerIds,
                 unfencedBrokerIds,
-                formerBrokerIds);
+                formerBrokerIds,
+                voterSet);
     }
 
     public String describeHistory() {

@@ -3,6 +3,8 @@ package io.runflat.control.log;
 import io.runflat.metadata.ClusterVersion;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A consensus-replicated log of opaque entries. Every call and callback happens on the controller's event loop. */
 public interface MetadataLog {
@@ -83,6 +85,29 @@ public interface MetadataLog {
      */
     default Map<Integer, Long> getMatchIndexes() {
         return Map.of();
+    }
+
+    /**
+     * On the leader of {@code term}, returns the followers whose disks have the entry at {@code index} and an entry of
+     * that term.
+     */
+    default List<Integer> listFollowersAt(long term, long index) {
+        return List.of();
+    }
+
+    /**
+     * On the leader, returns the committed voter IDs, or null while a call of {@link #changeVoters} may take effect.
+     */
+    default @Nullable Set<Integer> findStableVoterIds() {
+        return null;
+    }
+
+    /**
+     * As the leader of {@code term}, starts one attempt to replace {@code currentIds} with {@code targetIds}. If this
+     * member is not in {@code targetIds}, it transfers the leadership instead.
+     */
+    default void changeVoters(long term, Set<Integer> currentIds, Set<Integer> targetIds) {
+        throw new UnsupportedOperationException("This metadata log has a static voter set");
     }
 
     void close();

@@ -13,6 +13,7 @@ import io.runflat.control.protocol.AlterReplicaDirectoriesRequest;
 import io.runflat.control.protocol.AlterTopicConfigsRequest;
 import io.runflat.control.protocol.AlterTopicConfigsRequest.Change;
 import io.runflat.control.protocol.AlterTopicConfigsRequest.Operation;
+import io.runflat.control.protocol.AlterVotersRequest;
 import io.runflat.control.protocol.ControllerRequest;
 import io.runflat.control.protocol.CreateAclsRequest;
 import io.runflat.control.protocol.CreatePartitionsRequest;
@@ -136,6 +137,7 @@ public final class AdminResources {
             case DeleteAclsRequest deletion -> deletion.filters().forEach(this::addAclDeletion);
             // These carry epochs, or change nothing.
             case UnregisterBrokerRequest _,
+                    AlterVotersRequest _,
                     RegisterBrokerRequest _,
                     AlterPartitionsRequest _,
                     ReportLoadRequest _,

@@ -71,5 +71,9 @@ public enum ControllerError {
     DIRECTORY_OF_OTHER_BROKER,
     /** A newer request has changed one of the resources. Nothing changed. Only for a request that states its age. */
     @WireTag(29)
-    SUPERSEDED
+    SUPERSEDED,
+    @WireTag(90)
+    DUPLICATE_VOTER,
+    @WireTag(91)
+    VOTER_NOT_FOUND
 }

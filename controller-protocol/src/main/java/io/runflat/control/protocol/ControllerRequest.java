@@ -11,6 +11,7 @@ public sealed interface ControllerRequest<R>
                 AlterReassignmentsRequest,
                 AlterReplicaDirectoriesRequest,
                 AlterTopicConfigsRequest,
+                AlterVotersRequest,
                 CreateAclsRequest,
                 CreatePartitionsRequest,
                 CreateTopicsRequest,

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +42,7 @@ public final class ClusterVersionControl {
     private record Incarnation(int brokerId, long epoch) {}
 
     private final int localNodeId;
-    private final Map<Integer, Endpoint> voters;
+    private final Supplier<Map<Integer, Endpoint>> voters;
     private final MetadataWriter writer;
     private final MetadataState state;
     private final Transport transport;
@@ -55,7 +56,7 @@ public final class ClusterVersionControl {
     /** Each round reads {@code voters} again, because an operator may move a controller. */
     public ClusterVersionControl(
             int localNodeId,
-            Map<Integer, Endpoint> voters,
+            Supplier<Map<Integer, Endpoint>> voters,
             MetadataWriter writer,
             Transport transport,
             EventLoop loop) {
@@ -106,7 +107,7 @@ public final class ClusterVersionControl {
 
     private void startRound() {
         probedIncarnations = listIncarnations();
-        voters.forEach((nodeId, endpoint) -> {
+        voters.get().forEach((nodeId, endpoint) -> {
             if (nodeId != localNodeId) {
                 remainingNodes.add(new Node(nodeId, endpoint, ControllerServices.HEARTBEATS));
             }

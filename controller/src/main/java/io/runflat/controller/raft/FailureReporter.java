@@ -14,6 +14,13 @@ final class FailureReporter {
         void handleFailure(IOException failure, boolean isRecoverable);
     }
 
+    /** Ratis has shut down because a configuration lacks this member. That configuration may be uncommitted or old. */
+    static final class ExclusionException extends IOException {
+        ExclusionException() {
+            super("The Raft configuration excludes this controller");
+        }
+    }
+
     private final Path directory;
     private final Handler failureHandler;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
@@ -39,6 +46,15 @@ final class FailureReporter {
     /** Ratis keeps appending to an open segment that was deleted. The new member creates another one. */
     void reportMissingOpenSegment() {
         stopMember(new IOException("its open segment is missing"), /* isRecoverable= */ true);
+    }
+
+    /** The gate of the new member decides whether it is still a voter. */
+    synchronized void reportExclusion() {
+        if (!isStopping()) {
+            recoverable = true;
+            requestStop();
+            failureHandler.handleFailure(new ExclusionException(), /* isRecoverable= */ true);
+        }
     }
 
     /** No new member can open files that Ratis still holds, so this is fatal after a recoverable failure too. */

@@ -53,6 +53,7 @@ final class FollowerAppender extends LogAppenderBase {
     private final FailureReporter failures;
     private final QuorumConfirmation quorumConfirmation;
     private final RedundantIndex redundantIndex;
+    private final ReplicationOrder replicationOrder;
     private final int peerId;
     private final long term;
     private final Semaphore workSignal = new Semaphore(0);
@@ -71,13 +72,15 @@ final class FollowerAppender extends LogAppenderBase {
             SnapshotStore snapshots,
             FailureReporter failures,
             QuorumConfirmation quorumConfirmation,
-            RedundantIndex redundantIndex) {
+            RedundantIndex redundantIndex,
+            ReplicationOrder replicationOrder) {
         super(division, leader, follower);
         this.client = client;
         this.snapshots = snapshots;
         this.failures = failures;
         this.quorumConfirmation = quorumConfirmation;
         this.redundantIndex = redundantIndex;
+        this.replicationOrder = replicationOrder;
         peerId = RatisIds.toNodeId(follower.getId());
         term = division.getInfo().getCurrentTerm();
     }
@@ -138,7 +141,8 @@ final class FollowerAppender extends LogAppenderBase {
     }
 
     private boolean sendEntries(@Nullable TermIndex previous, long nextIndex) throws IOException, InterruptedException {
-        List<LogEntryProto> entries = matching ? readEntries(nextIndex) : List.of();
+        List<LogEntryProto> availableEntries = matching ? readEntries(nextIndex) : List.of();
+        List<LogEntryProto> entries = replicationOrder.limitEntries(peerId, availableEntries, this::notifyLogAppender);
         long lastIndex = nextIndex - 1 + entries.size();
         AppendEntriesRequestProto.Builder request =
                 getLeaderState()
@@ -146,6 +150,15 @@ final class FollowerAppender extends LogAppenderBase {
                         .toBuilder();
         // Without a previous entry, Ratis's limit is one too high and could commit a conflicting entry.
         request.setLeaderCommit(Math.min(request.getLeaderCommit(), lastIndex));
+        long commitIndex = getRaftLog().getLastCommittedIndex();
+        if (entries.stream()
+                .anyMatch(entry -> entry.getTerm() == term
+                        && entry.getConfigurationEntry().getOldPeersCount() > 0
+                        && entry.getIndex() > commitIndex)) {
+            // A joining server votes only after such a request, and Ratis ends its staging after the append of this
+            // entry.
+            request.setInitializing(false);
+        }
         getFollower().updateLastRpcSendTime(entries.isEmpty());
         long sendTimeNanos = quorumConfirmation.getTimeNanos();
         AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
@@ -159,7 +172,14 @@ final class FollowerAppender extends LogAppenderBase {
                         ? Positions.fromTermIndex(previous).term()
                         : entries.getLast().getTerm();
                 advanceMatch(new Position(lastTerm, reply.getMatchIndex()));
-                yield hasAppendEntries();
+                if (reply.getMatchIndex() >= commitIndex
+                        && getLeaderState().isFollowerBootstrapping(getFollower())
+                        && !getFollower().hasAttemptedToInstallSnapshot()) {
+                    // Ratis stages a new voter until this flag is set, and would otherwise accept a lag of 1,000
+                    // entries.
+                    getFollower().setAttemptedToInstallSnapshot();
+                }
+                yield entries.size() == availableEntries.size() && hasAppendEntries();
             }
             case INCONSISTENCY -> {
                 resetProgress(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
@@ -244,6 +264,7 @@ final class FollowerAppender extends LogAppenderBase {
     private void advanceMatch(Position lastEntry) {
         if (getFollower().updateMatchIndex(lastEntry.index())) {
             redundantIndex.recordMatch(peerId, term, lastEntry);
+            replicationOrder.recordMatch(peerId, lastEntry.index());
             getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         }
     }
@@ -251,6 +272,7 @@ final class FollowerAppender extends LogAppenderBase {
     private void resetProgress(long nextIndex) {
         matching = false;
         redundantIndex.recordMatch(peerId, term, Position.NONE);
+        replicationOrder.recordMatch(peerId, Position.NONE.index());
         // The only setter that can lower the match index.
         getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
         getFollower().setNextIndex(nextIndex);

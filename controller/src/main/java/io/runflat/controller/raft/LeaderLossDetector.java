@@ -3,6 +3,7 @@ package io.runflat.controller.raft;
 import io.runflat.control.log.MetadataLog.Position;
 import io.runflat.controller.raft.PeerProtocol.Method;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,7 @@ final class LeaderLossDetector {
     private final Map<Integer, CompletableFuture<MemberStatus>> requests = new TreeMap<>();
     private int leaderId;
     private long term;
+    private int voterCount;
 
     LeaderLossDetector(QuorumConfig config, RaftServer.Division division, PeerClient client) {
         this.config = config;
@@ -37,10 +39,18 @@ final class LeaderLossDetector {
 
     void requestStatuses() {
         RaftPeerId leader = division.getInfo().getLeaderId();
-        if (requests.isEmpty() && leader != null && division.getInfo().isFollower()) {
+        List<Integer> voterIds =
+                VoterConfiguration.fromRatis(division.getRaftConf()).newIds();
+        if (requests.isEmpty()
+                && leader != null
+                && voterIds.contains(config.nodeId())
+                && division.getInfo().isFollower()) {
             leaderId = RatisIds.toNodeId(leader);
             term = division.getInfo().getCurrentTerm();
-            config.getPeerIds().forEach(peerId -> requests.put(peerId, client.requestStatus(peerId)));
+            voterCount = voterIds.size();
+            voterIds.stream()
+                    .filter(id -> id != config.nodeId())
+                    .forEach(peerId -> requests.put(peerId, client.requestStatus(peerId)));
         }
     }
 
@@ -59,12 +69,7 @@ final class LeaderLossDetector {
         if (lastEntry != null
                 && division.getInfo().getCurrentTerm() == term
                 && !statuses.containsKey(leaderId)
-                && isSuccessor(
-                        config.nodeId(),
-                        term,
-                        Positions.fromTermIndex(lastEntry),
-                        statuses,
-                        config.voters().size())) {
+                && isSuccessor(config.nodeId(), term, Positions.fromTermIndex(lastEntry), statuses, voterCount)) {
             startElection(lastEntry);
         }
     }

@@ -27,6 +27,7 @@ final class LeaderWatchdog {
     private final PeerClient client;
     private long lastFlushIndex;
     private long lastProgressTimeMs;
+    private long nextTransferTimeMs = Long.MIN_VALUE;
     private CompletableFuture<?> transfer = CompletableFuture.completedFuture(null);
 
     LeaderWatchdog(RaftServer.Division division, TransportServerRpc rpc, PeerClient client) {
@@ -46,6 +47,14 @@ final class LeaderWatchdog {
                     flushIndex + 1,
                     STALL_TIMEOUT_MS);
             lastProgressTimeMs = nowMs;
+            transfer = transferLeadership();
+        }
+    }
+
+    /** For a leader that is about to be removed. Leaves each successor the time for its election. */
+    void requestTransfer(long nowMs) {
+        if (transfer.isDone() && nowMs >= nextTransferTimeMs) {
+            nextTransferTimeMs = nowMs + STALL_TIMEOUT_MS;
             transfer = transferLeadership();
         }
     }
@@ -97,7 +106,7 @@ final class LeaderWatchdog {
     }
 
     private Optional<FollowerInfo> findSuccessor() {
-        return rpc.getFollowers().stream()
+        return rpc.getFollowers(division).stream()
                 .filter(follower -> division.getInfo().isLeader() && follower.getMatchIndex() >= 0)
                 .max(Comparator.comparingLong(FollowerInfo::getMatchIndex));
     }

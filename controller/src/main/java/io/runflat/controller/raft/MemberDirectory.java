@@ -10,11 +10,15 @@ import io.runflat.controller.raft.MemberStatus.StorageState;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Properties;
+import java.util.UUID;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +30,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * raft.lock              locked while the member runs
+ * meta.properties        read only by kafka-metadata-quorum add-controller
  * raft/identity          the {@link QuorumIdentity}; exists once the member has caught up
  * raft/GROUP/current/    Ratis's term file and segments
  * raft/GROUP/sm/         the snapshot
@@ -74,6 +79,9 @@ final class MemberDirectory implements Closeable {
         lockFile = fileSystem.openFile(config.directory().resolve("raft.lock"), FileSystem.OpenMode.BUFFERED);
         if (!lockFile.tryLock()) {
             throw new IOException("Another process has locked the directory");
+        }
+        if (!config.voters().containsKey(config.nodeId())) {
+            writeMetaProperties();
         }
         try {
             return readStatus();
@@ -138,14 +146,51 @@ final class MemberDirectory implements Closeable {
         }
     }
 
+    /** The tool requires a directory ID, which the controllers ignore. */
+    private void writeMetaProperties() throws IOException {
+        UUID id = UUID.nameUUIDFromBytes((config.clusterId() + "/" + config.nodeId()).getBytes(StandardCharsets.UTF_8));
+        byte[] idBytes = ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(id.getMostSignificantBits())
+                .putLong(id.getLeastSignificantBits())
+                .array();
+        String content = "version=1\ncluster.id=" + config.clusterId() + "\nnode.id=" + config.nodeId()
+                + "\ndirectory.id=" + Base64.getUrlEncoder().withoutPadding().encodeToString(idBytes) + "\n";
+        files.replaceFile(config.directory().resolve("meta.properties"), content.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Ratis writes this file apart from the snapshot, and it can refer to an entry that recovery has truncated. */
+    private void recoverConfigurationFile() throws IOException {
+        Path file = logDirectory.resolve("raft-meta.conf");
+        LogEntryProto entry = snapshots.readConfigurationEntry();
+        if (entry == null) {
+            fileSystem.deleteIfExists(file);
+        } else {
+            files.replaceFile(file, entry.toByteArray());
+        }
+    }
+
+    private void checkIdentity(QuorumIdentity identity, @Nullable LogSummary summary) throws IOException {
+        if (!identity.isCompatible(config.getIdentity(), summary)) {
+            throw createIdentityError(identity);
+        }
+    }
+
+    private IOException createIdentityError(QuorumIdentity identity) {
+        return new IOException(
+                "The directory belongs to " + identity + ", but the configuration has " + config.getIdentity());
+    }
+
+    private QuorumIdentity readIdentity() throws IOException {
+        return IDENTITY_CODEC.decode(DurableFiles.readChecksummedFile(identityFile));
+    }
+
     private MemberStatus readStatus() throws IOException {
         StorageState state = readStorageState();
         fileSystem.createDirectories(logDirectory);
         Position snapshotPosition = snapshots.recoverSnapshot();
         Position lastPosition = LogRecovery.recoverLog(fileSystem, logDirectory, snapshotPosition);
         long term = fileSystem.exists(termFile) ? readTerm() : 0;
-        // Membership is static, and this cached copy can refer to an entry that recovery has truncated.
-        fileSystem.deleteIfExists(logDirectory.resolve("raft-meta.conf"));
+        recoverConfigurationFile();
         fileSystem.syncDirectory(storageDirectory);
         fileSystem.syncDirectory(config.directory());
         if (state == StorageState.UNINITIALIZED) {
@@ -153,6 +198,9 @@ final class MemberDirectory implements Closeable {
         }
         LogSummary summary = MemberHistory.summarizeLog(
                 snapshots, LogRecovery.listSegmentFiles(fileSystem, logDirectory), lastPosition);
+        if (state == StorageState.INTACT) {
+            checkIdentity(readIdentity(), summary);
+        }
         return new MemberStatus(state, Math.max(term, lastPosition.term()), lastPosition, snapshotPosition, summary);
     }
 
@@ -160,10 +208,9 @@ final class MemberDirectory implements Closeable {
         if (!fileSystem.exists(identityFile)) {
             return listDamagedNumbers().isEmpty() ? StorageState.UNINITIALIZED : StorageState.DAMAGED;
         }
-        QuorumIdentity identity = IDENTITY_CODEC.decode(DurableFiles.readChecksummedFile(identityFile));
-        if (!identity.equals(config.getIdentity())) {
-            throw new IOException(
-                    "The directory belongs to " + identity + ", but the configuration has " + config.getIdentity());
+        QuorumIdentity identity = readIdentity();
+        if (!identity.clusterId().equals(config.clusterId())) {
+            throw createIdentityError(identity);
         }
         if (!fileSystem.exists(termFile)) {
             throw new MalformedDataException(termFile + " is missing");

@@ -84,54 +84,71 @@ final class MemberHistory {
         if (latest == null || endPosition.term() <= latest.position().term()) {
             return latest;
         }
-        return extendSummary(latest, log, endPosition);
+        try {
+            LogSummary extended = extendAppliedSummary(log, endPosition);
+            if (extended.version() >= latest.committedVersion()) {
+                return extended;
+            }
+        } catch (IOException | MalformedDataException | IllegalStateException e) {
+            LOG.debug("Cannot summarize the entries up to {}", endPosition, e);
+        }
+        // Missing entries can only reject a peer.
+        return latest.withPosition(endPosition);
     }
 
     /**
      * Returns the summary for a peer's {@link StartupGate}. It includes the entries that this member has not applied,
-     * because the brokers that they register may have witnessed later versions.
+     * because they may change the voters, or register brokers that have witnessed later versions. Returns null if this
+     * release cannot decode them, like {@link #summarizeLog}.
+     *
+     * @throws IOException until a snapshot is loaded, or during a truncation. The peer then requests it again
      */
     @Nullable
-    LogSummary summarizeForGate(RaftLogView log, Position endPosition) {
+    LogSummary summarizeForGate(RaftLogView log, Position endPosition) throws IOException {
         LogSummary latest = getSummary();
-        return latest == null || latest.position().equals(endPosition)
-                ? latest
-                : extendSummary(latest, log, endPosition);
-    }
-
-    private LogSummary extendSummary(LogSummary latest, RaftLogView log, Position endPosition) {
-        // A leader may have truncated the recovered tail, so only the applied prefix is known to be in the log.
-        LogSummary extended;
-        synchronized (extensionLock) {
-            extended = extendAppliedSummary(log, endPosition);
-        }
-        // Until a snapshot is loaded, or during a truncation, entries are missing. That can only reject a peer.
-        return extended == null || extended.version() < latest.committedVersion()
-                ? latest.withPosition(endPosition)
-                : extended;
-    }
-
-    /** Returns null if the log changes during the read, or if this release cannot decode it. */
-    private @Nullable LogSummary extendAppliedSummary(RaftLogView log, Position endPosition) {
-        LogSummary prefix = appliedSummary;
-        Extension cached = lastExtension;
-        if (cached != null
-                && cached.prefix().equals(prefix)
-                && cached.result().position().equals(endPosition)) {
-            return cached.result();
+        if (latest == null || latest.position().equals(endPosition)) {
+            return latest;
         }
         try {
+            return extendAppliedSummary(log, endPosition);
+        } catch (MalformedDataException | IllegalStateException e) {
+            LOG.debug("Cannot summarize the entries up to {}", endPosition, e);
+            return null;
+        }
+    }
+
+    /** A leader may have truncated the recovered tail, so only the applied prefix is known to be in the log. */
+    private LogSummary extendAppliedSummary(RaftLogView log, Position endPosition) throws IOException {
+        synchronized (extensionLock) {
+            LogSummary prefix = appliedSummary;
+            Extension cached = lastExtension;
+            if (cached != null
+                    && cached.prefix().equals(prefix)
+                    && cached.result().position().equals(endPosition)) {
+                return cached.result();
+            }
             SequencedMap<Position, byte[]> entries = new LinkedHashMap<>();
             EntryFragments fragments = new EntryFragments();
-            log.readEntries(prefix.position().index() + 1, endPosition.index())
+            readSuffix(log, prefix.position().index(), endPosition)
                     .forEach(raftEntry -> extractEntry(raftEntry, fragments, entries::put));
             LogSummary result = CommittedMetadata.extendSummary(prefix, entries, endPosition);
             lastExtension = new Extension(prefix, result);
             return result;
-        } catch (IOException | MalformedDataException | IllegalStateException e) {
-            LOG.debug("Cannot summarize the entries from {} to {}", prefix.position(), endPosition, e);
-            return null;
         }
+    }
+
+    /** Returns every controller entry after {@code appliedIndex} in the log that ends at {@code endPosition}. */
+    private static List<LogEntryProto> readSuffix(RaftLogView log, long appliedIndex, Position endPosition)
+            throws IOException {
+        List<LogEntryProto> raftEntries = log.readEntries(appliedIndex + 1, endPosition.index());
+        // Checked after the read, which a new snapshot can overlap.
+        if (log.getSnapshotEntryIndex() > appliedIndex) {
+            throw new IOException("The member is loading a snapshot, and has applied index " + appliedIndex);
+        }
+        if (!raftEntries.isEmpty() && raftEntries.getLast().getTerm() != endPosition.term()) {
+            throw new IOException("The entry at " + endPosition + " was truncated");
+        }
+        return raftEntries;
     }
 
     /** {@code applied} describes the controller's state, so it has only committed entries. */

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
@@ -22,6 +23,7 @@ import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
 
 /** Translates Ratis's callbacks into listener events. Entries and snapshots are handled on Ratis's updater thread. */
 final class MetadataStateMachine extends BaseStateMachine {
@@ -33,6 +35,7 @@ final class MetadataStateMachine extends BaseStateMachine {
     private final ListenerDispatcher dispatcher;
     private final FailureReporter failures;
     private Position deliveredPosition = Position.NONE;
+    private @Nullable VoterConfiguration appliedConfiguration;
     private long bytesSinceSnapshot;
     private volatile boolean snapshotRequested;
     private volatile boolean openSegmentMissing;
@@ -105,6 +108,14 @@ final class MetadataStateMachine extends BaseStateMachine {
         super.notifyTermIndexUpdated(term, index);
     }
 
+    /** Ratis also calls this for an installed snapshot, on another thread. {@link #loadSnapshot} handles that case. */
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
+        if (index > snapshots.getCoveredPosition().index()) {
+            appliedConfiguration = VoterConfiguration.fromProto(configuration);
+        }
+    }
+
     /** Ratis pauses the state machine before it installs a snapshot, and then calls {@link #reinitialize}. */
     @Override
     public void pause() {
@@ -173,6 +184,7 @@ final class MetadataStateMachine extends BaseStateMachine {
             Position covered = snapshots.getCoveredPosition();
             setLastAppliedTermIndex(TermIndex.valueOf(covered.term(), covered.index()));
             deliveredPosition = snapshot.position();
+            appliedConfiguration = snapshot.configuration();
             bytesSinceSnapshot = 0;
             dispatcher.deliverSnapshot(snapshot);
         }
@@ -188,7 +200,7 @@ final class MetadataStateMachine extends BaseStateMachine {
             byte[] state = dispatcher.captureState(deliveredPosition);
             if (state != null) {
                 snapshotRequested = false;
-                snapshots.writeSnapshot(covered, new Snapshot(deliveredPosition, state));
+                snapshots.writeSnapshot(covered, new Snapshot(deliveredPosition, state, appliedConfiguration));
                 bytesSinceSnapshot = 0;
                 if (openSegmentMissing) {
                     failures.reportMissingOpenSegment();

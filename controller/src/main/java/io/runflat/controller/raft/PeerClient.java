@@ -1,5 +1,6 @@
 package io.runflat.controller.raft;
 
+import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.control.log.LogSummary;
 import io.runflat.controller.raft.PeerProtocol.Lane;
@@ -7,6 +8,7 @@ import io.runflat.controller.raft.PeerProtocol.Method;
 import io.runflat.controller.raft.PeerProtocol.Request;
 import io.runflat.controller.raft.PeerProtocol.Response;
 import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.MetadataRecord.VoterSet;
 import io.runflat.transport.RpcClient;
 import io.runflat.transport.Transport;
 import java.io.IOException;
@@ -37,6 +39,7 @@ final class PeerClient {
     private final Supplier<@Nullable LogSummary> summarySupplier;
     private final Map<Route, RpcClient<Request, Response>> connections = new HashMap<>();
     private final Map<Integer, Integer> clusterVersionsByPeerId = new ConcurrentHashMap<>();
+    private final Map<Integer, Endpoint> loggedEndpoints = new ConcurrentHashMap<>();
     private long nextCallId;
     private boolean closed;
 
@@ -56,11 +59,18 @@ final class PeerClient {
         loop.execute(() -> {
             if (closed) {
                 result.completeExceptionally(new IOException("The member is closed"));
+            } else if (findEndpoint(peerId) == null) {
+                result.completeExceptionally(new IOException("The address of controller " + peerId + " is unknown"));
             } else {
                 sendOnLane(new Request(nextCallId++, config.getIdentity(), peerId, method, payload, summary), result);
             }
         });
         return result;
+    }
+
+    /** The configured addresses keep their precedence. */
+    void updateEndpoints(VoterSet voterSet) {
+        loggedEndpoints.putAll(voterSet.resolveEndpoints(Map.of()));
     }
 
     CompletableFuture<MemberStatus> requestStatus(int peerId) {
@@ -114,9 +124,13 @@ final class PeerClient {
     private RpcClient<Request, Response> connectToPeer(int peerId) {
         return new RpcClient<>(
                 transport,
-                Objects.requireNonNull(config.voters().get(peerId)),
+                Objects.requireNonNull(findEndpoint(peerId)),
                 PeerProtocol.SERVICE_NAME,
                 loop,
                 PeerProtocol.PROTOCOL);
+    }
+
+    private @Nullable Endpoint findEndpoint(int peerId) {
+        return config.voters().getOrDefault(peerId, loggedEndpoints.get(peerId));
     }
 }

@@ -14,6 +14,7 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.exceptions.RaftException;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.LifeCycle;
@@ -190,11 +191,29 @@ final class PeerRequestHandler {
         try {
             return directory
                     .getSnapshots()
-                    .installChunk(chunk.getRequestIndex() == 0, chunk.getDone(), () -> server.installSnapshot(request));
+                    .installChunk(
+                            chunk.getRequestIndex() == 0,
+                            chunk.getDone(),
+                            () -> server.installSnapshot(dropObsoleteConfiguration(request)));
         } catch (IOException e) {
             // Ratis reports an out-of-order chunk and a full disk with the same exception type.
             failures.runDiskOperation(directory::probeDisk);
             throw e;
         }
+    }
+
+    /** Ratis adopts the configuration even if it rejects or skips the snapshot, and discards all later ones. */
+    private InstallSnapshotRequestProto dropObsoleteConfiguration(InstallSnapshotRequestProto request) {
+        TermIndex covered = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
+        RaftLog log = division.getRaftLog();
+        boolean isObsolete = request.getLeaderTerm() < division.getInfo().getCurrentTerm()
+                || covered.getIndex()
+                        <= Math.max(
+                                log.getLastCommittedIndex(),
+                                directory.getSnapshots().getCoveredPosition().index())
+                || covered.equals(log.getTermIndex(covered.getIndex()));
+        return isObsolete
+                ? request.toBuilder().clearLastRaftConfigurationLogEntryProto().build()
+                : request;
     }
 }

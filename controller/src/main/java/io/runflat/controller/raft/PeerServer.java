@@ -81,7 +81,8 @@ final class PeerServer {
     }
 
     private void dispatchRequest(Connection connection, Request request) {
-        if (request.targetNodeId() != config.nodeId() || !request.identity().equals(config.getIdentity())) {
+        if (request.targetNodeId() != config.nodeId()
+                || !request.identity().clusterId().equals(config.clusterId())) {
             String error = "this endpoint has node.id=" + config.nodeId() + " and " + config.getIdentity()
                     + ", but the request is for node.id=" + request.targetNodeId() + " and " + request.identity();
             sendResponse(connection, request, error, new byte[0]);

@@ -1,9 +1,10 @@
 package io.runflat.controller.raft;
 
 import io.runflat.common.Clock;
-import java.util.List;
+import io.runflat.metadata.MetadataRecord.VoterSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.apache.ratis.util.JavaUtils;
@@ -15,7 +16,11 @@ final class PeerStatusPoller {
     private static final Logger LOG = LoggerFactory.getLogger(PeerStatusPoller.class);
     private static final long LOG_INTERVAL_MS = 5_000;
 
-    private final List<Integer> peerIds;
+    private final int nodeId;
+
+    /** The configured peers, and those of each set that the gate has used. */
+    private final Set<Integer> peerIds;
+
     private final PeerClient client;
     private final StartupGate gate;
     private final Clock clock;
@@ -23,8 +28,9 @@ final class PeerStatusPoller {
     private final Map<Integer, String> errors = new ConcurrentSkipListMap<>();
     private long lastLogTimeMs;
 
-    PeerStatusPoller(List<Integer> peerIds, PeerClient client, StartupGate gate, Clock clock) {
-        this.peerIds = peerIds;
+    PeerStatusPoller(QuorumConfig config, PeerClient client, StartupGate gate, Clock clock) {
+        nodeId = config.nodeId();
+        peerIds = new TreeSet<>(config.getPeerIds());
         this.client = client;
         this.gate = gate;
         this.clock = clock;
@@ -33,6 +39,10 @@ final class PeerStatusPoller {
 
     /** Sends a request to each peer that has none outstanding. */
     void pollPeers(MemberStatus localStatus) {
+        VoterSet voterSet = gate.getVoterSet();
+        client.updateEndpoints(voterSet);
+        voterSet.listIdSets().forEach(peerIds::addAll);
+        peerIds.remove(nodeId);
         for (int peerId : peerIds) {
             if (pendingPeerIds.add(peerId)) {
                 var _ = client.requestStatus(peerId).whenComplete((status, error) -> {

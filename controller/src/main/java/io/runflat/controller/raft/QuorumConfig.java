@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The static membership of the controller quorum, as seen by the member {@code nodeId}.
+ * The settings of the member {@code nodeId}.
  *
- * @param voters the endpoint of each member by node ID, including this one; a live view, in which only the endpoints
- *     may change
+ * @param voters the endpoints by node ID, which are the voters until the log has a voter set; a live view, in which
+ *     only the endpoints may change. A member that is absent never forms a cluster, and waits to be added
  * @param directory holds this member's log and snapshots
  * @param acceptsLoss whether the operator has accepted a loss of metadata, so that an empty quorum must not form
  * @param scrubIntervalMs the time between two checks of the member's files
@@ -36,10 +36,6 @@ public record QuorumConfig(
     public QuorumConfig {
         voters = Collections.unmodifiableMap(voters);
         directory = directory.toAbsolutePath().normalize();
-        if (!voters.containsKey(nodeId)) {
-            throw new IllegalArgumentException(
-                    "node.id " + nodeId + " is not among the IDs of controller.quorum.voters " + voters.keySet());
-        }
     }
 
     List<Integer> getPeerIds() {

@@ -2,20 +2,24 @@ package io.runflat.controller.raft;
 
 import io.runflat.common.Clock;
 import io.runflat.control.log.MetadataLog;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** When each follower was last known to be in the leader's term. Thread-safe. */
 final class QuorumConfirmation {
     private record Confirmation(long term, long sendTimeNanos) {}
 
     private final Clock clock;
-    private final int requiredFollowerCount;
+    private final int nodeId;
+    private final Supplier<VoterConfiguration> configuration;
     private final Map<Integer, Confirmation> confirmationsByPeerId = new ConcurrentHashMap<>();
 
-    QuorumConfirmation(Clock clock, int voterCount) {
+    QuorumConfirmation(Clock clock, int nodeId, Supplier<VoterConfiguration> configuration) {
         this.clock = clock;
-        this.requiredFollowerCount = voterCount / 2;
+        this.nodeId = nodeId;
+        this.configuration = configuration;
     }
 
     long getTimeNanos() {
@@ -35,11 +39,20 @@ final class QuorumConfirmation {
 
     /** See {@link MetadataLog#getQuorumAgeNanos}. */
     long getAgeNanos(long term) {
+        return configuration.get().listIdSets().stream()
+                .mapToLong(voterIds -> getAgeNanos(term, voterIds))
+                .max()
+                .orElseThrow();
+    }
+
+    private long getAgeNanos(long term, List<Integer> voterIds) {
+        int requiredFollowerCount = voterIds.size() / 2 + (voterIds.contains(nodeId) ? 0 : 1);
         if (requiredFollowerCount == 0) {
             return 0;
         }
-        return confirmationsByPeerId.values().stream()
-                .filter(confirmation -> confirmation.term() == term)
+        return voterIds.stream()
+                .map(confirmationsByPeerId::get)
+                .filter(confirmation -> confirmation != null && confirmation.term() == term)
                 .mapToLong(confirmation -> getTimeNanos() - confirmation.sendTimeNanos())
                 .sorted()
                 .skip(requiredFollowerCount - 1L)

@@ -13,12 +13,13 @@ import io.runflat.transport.Transport;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,11 +53,16 @@ final class QuorumMember {
     private final RatisThreads ratisThreads;
 
     private volatile StorageState storageState = StorageState.UNINITIALIZED;
-    private volatile @Nullable Supplier<MemberStatus> statusSupplier;
+    private volatile @Nullable CheckedSupplier<MemberStatus, IOException> statusSupplier;
     private volatile @Nullable PeerRequestHandler raftHandler;
     private volatile @Nullable EntryWriter writer;
     private volatile @Nullable RaftLogView logView;
     private volatile Map<Integer, Long> matchIndexes = Map.of();
+    private volatile RaftServer.@Nullable Division runningDivision;
+
+    /** The term in which the controller has asked for the removal of this member. */
+    private volatile long transferTerm = -1;
+
     private boolean caughtUp;
 
     QuorumMember(
@@ -79,10 +85,10 @@ final class QuorumMember {
         directory = new MemberDirectory(config, fileSystem);
         client = new PeerClient(config, transport, networkLoop, () -> readSummary(logView));
         peerServer = new PeerServer(config, networkLoop, this::handleRequest);
-        poller = new PeerStatusPoller(config.getPeerIds(), client, gate, clock);
+        poller = new PeerStatusPoller(config, client, gate, clock);
         stateMachine = new MetadataStateMachine(directory, dispatcher, failures);
-        quorumConfirmation = new QuorumConfirmation(clock, config.voters().size());
-        redundantIndex = new RedundantIndex(config.voters().size(), dispatcher::publishRedundancy);
+        quorumConfirmation = new QuorumConfirmation(clock, config.nodeId(), this::getConfiguration);
+        redundantIndex = new RedundantIndex(config.nodeId(), this::getConfiguration, dispatcher::publishRedundancy);
         rpc = new TransportServerRpc(client, directory, voteFilter, failures, quorumConfirmation, redundantIndex);
         ratisThreads = new RatisThreads(config.nodeId(), failures);
     }
@@ -112,13 +118,40 @@ final class QuorumMember {
         return redundantIndex.getIndex(term);
     }
 
+    List<Integer> listFollowersAt(long term, long index) {
+        return redundantIndex.listFollowersAt(term, index);
+    }
+
+    @Nullable
+    Set<Integer> findStableVoterIds() {
+        EntryWriter currentWriter = writer;
+        return currentWriter == null || raftHandler == null ? null : currentWriter.findStableVoterIds();
+    }
+
+    /** Ratis closes a leader that commits its own removal, so a successor makes that change. Thread-safe. */
+    void changeVoters(long term, Set<Integer> currentIds, Set<Integer> targetIds) {
+        EntryWriter currentWriter = writer;
+        if (!targetIds.contains(config.nodeId())) {
+            transferTerm = term;
+        } else if (currentWriter != null) {
+            currentWriter.changeVoters(term, currentIds, targetIds);
+        }
+    }
+
+    private VoterConfiguration getConfiguration() {
+        RaftServer.Division division = runningDivision;
+        return division == null
+                ? new VoterConfiguration(
+                        List.copyOf(gate.getVoterSet().current().keySet()), List.of())
+                : VoterConfiguration.fromRatis(division.getRaftConf());
+    }
+
     PeerServer getPeerServer() {
         return peerServer;
     }
 
     void runUntilStopped() throws IOException, InterruptedException {
         try (directory) {
-
             MemberStatus recovered = directory.recoverStorage();
             storageState = recovered.storageState();
             history.updateSummary(recovered.summary());
@@ -128,10 +161,8 @@ final class QuorumMember {
                     recovered.lastPosition(),
                     recovered.appliedPosition(),
                     recovered.summary());
-            poller.pollPeers(recovered);
-            // Building loads Ratis's classes while the peers answer. It does not open the storage.
-            try (RaftServer server = buildServer()) {
-                if (waitForGate(recovered)) {
+            if (waitForGate(recovered)) {
+                try (RaftServer server = buildServer()) {
                     superviseServer(server.getDivision(RatisIds.GROUP_ID), recovered);
                 }
             }
@@ -141,10 +172,11 @@ final class QuorumMember {
         }
     }
 
+    /** The group applies only until the snapshot or the log has a configuration. */
     private RaftServer buildServer() throws IOException {
-        List<RaftPeer> peers = config.voters().keySet().stream()
-                .map(id -> RaftPeer.newBuilder().setId(RatisIds.toPeerId(id)).build())
-                .toList();
+        Set<Integer> voterIds = gate.getVoterSet().current().keySet();
+        // Ratis requires an empty group for a server that has yet to be added.
+        List<RaftPeer> peers = voterIds.contains(config.nodeId()) ? VoterConfiguration.toPeers(voterIds) : List.of();
         return RaftServer.newBuilder()
                 .setServerId(RatisIds.toPeerId(config.nodeId()))
                 .setGroup(RaftGroup.valueOf(RatisIds.GROUP_ID, peers))
@@ -161,6 +193,10 @@ final class QuorumMember {
         do {
             poller.pollPeers(recovered);
             Bounds bounds = gate.computeBounds(recovered, clock.getMonotonicMs());
+            if (gate.isRemoved()) {
+                throw new IOException(
+                        "controller " + config.nodeId() + " was removed from the voters. Its directory can be deleted");
+            }
             if (bounds != null) {
                 // An election would leave entries of later terms, which could overwrite the log that is restored next.
                 if (config.acceptsLoss() && bounds.position().equals(Position.NONE)) {
@@ -171,6 +207,7 @@ final class QuorumMember {
                 }
                 LOG.info("Joining the quorum with {} and {}", recovered, bounds);
                 directory.writeTerm(bounds.term());
+                client.updateEndpoints(gate.getVoterSet());
                 applyBounds(bounds, recovered.lastPosition());
                 return true;
             }
@@ -190,9 +227,10 @@ final class QuorumMember {
 
     private void superviseServer(RaftServer.Division division, MemberStatus recovered)
             throws IOException, InterruptedException {
-        EntryWriter entryWriter = new EntryWriter(division, failures);
+        EntryWriter entryWriter = new EntryWriter(division, voteFilter, failures);
         LeaderWatchdog watchdog = new LeaderWatchdog(division, rpc, client);
         LeaderLossDetector lossDetector = new LeaderLossDetector(config, division, client);
+        runningDivision = division;
         // A single voter can lead before start returns.
         writer = entryWriter;
         // Ratis opens its log before it sends a request, which it can also do before start returns.
@@ -210,11 +248,24 @@ final class QuorumMember {
             while (!failures.waitForStop(POLL_INTERVAL_MS)) {
                 if (!division.getInfo().isAlive()) {
                     directory.probeDisk();
+                    if (rpc.isShutdownRequested()
+                            || !getConfiguration().newIds().contains(config.nodeId())) {
+                        failures.reportExclusion();
+                        break;
+                    }
                     throw new IOException("Ratis has shut down after an error; see the preceding log messages");
                 }
                 long nowMs = clock.getMonotonicMs();
                 dispatcher.publishLeader(division.getInfo());
                 watchdog.checkDiskProgress(nowMs);
+                if (transferTerm == division.getInfo().getCurrentTerm()) {
+                    transferTerm = -1;
+                    watchdog.requestTransfer(nowMs);
+                }
+                LogSummary summary = history.getSummary();
+                if (summary != null && summary.voterSet() != null) {
+                    client.updateEndpoints(summary.voterSet());
+                }
                 lossDetector.checkStatuses();
                 if (peerServer.pollClosedConnection() && caughtUp) {
                     lossDetector.requestStatuses();
@@ -266,7 +317,7 @@ final class QuorumMember {
 
     private Map<Integer, Long> readMatchIndexes(RaftServer.Division division) {
         Map<Integer, Long> indexes = new TreeMap<>();
-        rpc.getFollowers()
+        rpc.getFollowers(division)
                 .forEach(follower -> indexes.put(RatisIds.toNodeId(follower.getId()), follower.getMatchIndex()));
         indexes.put(config.nodeId(), division.getRaftLog().getNextIndex() - 1);
         return indexes;
@@ -280,7 +331,7 @@ final class QuorumMember {
         }
     }
 
-    private MemberStatus readStatus(RaftServer.Division division, RaftLogView view) {
+    private MemberStatus readStatus(RaftServer.Division division, RaftLogView view) throws IOException {
         // Read before the position, which the intact state vouches for.
         StorageState state = storageState;
         Position endPosition = view.getEndPosition();
@@ -299,14 +350,19 @@ final class QuorumMember {
 
     /** Once the status supplier is present, {@link #history} has the recovered log. */
     private byte[] handleRequest(Request request) throws IOException {
-        Supplier<MemberStatus> currentSupplier = statusSupplier;
+        CheckedSupplier<MemberStatus, IOException> currentSupplier = statusSupplier;
         if (currentSupplier == null) {
             throw new IOException("The member is recovering its storage");
         }
         // The peer adopts the positions of a status as bounds for its votes, so the check must see at least that log.
         MemberStatus status = request.method() == Method.GET_STATUS ? currentSupplier.get() : null;
         PeerRequestHandler currentHandler = raftHandler;
-        MemberHistory.checkPeer(readSummary(currentHandler == null ? null : logView), request.summary());
+        LogSummary summary = readSummary(currentHandler == null ? null : logView);
+        if (!config.getIdentity().isCompatible(request.identity(), summary, request.summary())) {
+            throw new IOException(
+                    "this endpoint has " + config.getIdentity() + ", but the request is for " + request.identity());
+        }
+        MemberHistory.checkPeer(summary, request.summary());
         if (status != null) {
             return PeerProtocol.STATUS_CODEC.encode(status);
         }

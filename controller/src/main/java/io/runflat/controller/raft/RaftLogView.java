@@ -12,7 +12,14 @@ interface RaftLogView {
     /** Returns the last entry of the log or snapshot, durable or not. */
     Position getEndPosition();
 
-    /** Omits the entries that the snapshot covers, and ends early if the log is truncated or purged meanwhile. */
+    /** Returns at least the index of the last controller entry that only the snapshot has. */
+    long getSnapshotEntryIndex();
+
+    /**
+     * Omits the entries that the snapshot covers.
+     *
+     * @throws IOException also if the log is truncated or purged meanwhile
+     */
     List<LogEntryProto> readEntries(long firstIndex, long lastIndex) throws IOException;
 
     static RaftLogView createView(RaftServer.Division division, SnapshotStore snapshots) {
@@ -26,6 +33,11 @@ interface RaftLogView {
             }
 
             @Override
+            public long getSnapshotEntryIndex() {
+                return snapshots.getLastEntryIndex();
+            }
+
+            @Override
             public List<LogEntryProto> readEntries(long firstIndex, long lastIndex) throws IOException {
                 List<LogEntryProto> entries = new ArrayList<>();
                 long startIndex =
@@ -33,7 +45,7 @@ interface RaftLogView {
                 for (long index = startIndex; index <= lastIndex; index++) {
                     LogEntryProto entry = division.getRaftLog().get(index);
                     if (entry == null) {
-                        break;
+                        throw new IOException("The entry at index " + index + " was truncated or purged");
                     }
                     entries.add(entry);
                 }

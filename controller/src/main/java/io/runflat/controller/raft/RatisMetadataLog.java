@@ -8,8 +8,10 @@ import io.runflat.control.log.MetadataLog;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.transport.Transport;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -56,7 +58,7 @@ public final class RatisMetadataLog implements MetadataLog {
         this.fileSystem = fileSystem;
         this.controllerLoop = controllerLoop;
         this.networkLoop = networkLoop;
-        gate = new StartupGate(config.voters().size());
+        gate = new StartupGate(config.nodeId(), config.voters());
         this.fatalErrorHandler = fatalErrorHandler;
     }
 
@@ -115,6 +117,26 @@ public final class RatisMetadataLog implements MetadataLog {
         return currentMember == null ? Map.of() : currentMember.getMatchIndexes();
     }
 
+    @Override
+    public List<Integer> listFollowersAt(long term, long index) {
+        QuorumMember currentMember = member;
+        return currentMember == null ? List.of() : currentMember.listFollowersAt(term, index);
+    }
+
+    @Override
+    public @Nullable Set<Integer> findStableVoterIds() {
+        QuorumMember currentMember = member;
+        return currentMember == null ? null : currentMember.findStableVoterIds();
+    }
+
+    @Override
+    public void changeVoters(long term, Set<Integer> currentIds, Set<Integer> targetIds) {
+        QuorumMember currentMember = member;
+        if (currentMember != null) {
+            currentMember.changeVoters(term, currentIds, targetIds);
+        }
+    }
+
     /** Starts the shutdown, in which a leader transfers its leadership. The listener gets no further callback. */
     @Override
     public void close() {
@@ -137,7 +159,7 @@ public final class RatisMetadataLog implements MetadataLog {
     private void superviseMembers(DeduplicatingListener listener) {
         try {
             while (runMember(listener) && waitForFreeSpace()) {
-                gate = new StartupGate(config.voters().size());
+                gate = new StartupGate(config.nodeId(), config.voters());
             }
         } catch (Throwable failure) {
             fatalErrorHandler.accept(failure);
@@ -176,13 +198,16 @@ public final class RatisMetadataLog implements MetadataLog {
 
     private void handleFailure(Throwable failure, boolean isRecoverable, DeduplicatingListener listener) {
         if (isRecoverable) {
-
             // Ratis takes seconds to close, and a peer may lead sooner.
             controllerLoop.execute(() -> {
                 if (stopSignal.getCount() > 0) {
                     listener.clearLeader();
                 }
             });
+            if (failure instanceof FailureReporter.ExclusionException) {
+                LOG.info("{}, so it asks its peers for the voter set", failure.getMessage());
+                return;
+            }
             LOG.error(
                     "{}. This controller rejoins the quorum once that volume has {} MiB free",
                     failure.getMessage(),

@@ -2,19 +2,23 @@ package io.runflat.controller.raft;
 
 import io.runflat.control.log.MetadataLog.Position;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** Derives {@link RatisMetadataLog#getRedundantIndex} from the followers' match indexes. Thread-safe. */
 final class RedundantIndex {
     private record Match(long term, long index) {}
 
-    private final int requiredFollowerCount;
+    private final int nodeId;
+    private final Supplier<VoterConfiguration> configuration;
     private final Runnable changeListener;
     private final Map<Integer, Match> matchesByPeerId = new ConcurrentHashMap<>();
 
-    RedundantIndex(int voterCount, Runnable changeListener) {
-        this.requiredFollowerCount = Math.min(voterCount - 1, voterCount / 2 + 1);
+    RedundantIndex(int nodeId, Supplier<VoterConfiguration> configuration, Runnable changeListener) {
+        this.nodeId = nodeId;
+        this.configuration = configuration;
         this.changeListener = changeListener;
     }
 
@@ -31,12 +35,31 @@ final class RedundantIndex {
         }
     }
 
+    /** See {@link RatisMetadataLog#listFollowersAt}. */
+    List<Integer> listFollowersAt(long term, long index) {
+        return matchesByPeerId.entrySet().stream()
+                .filter(entry ->
+                        entry.getValue().term() == term && entry.getValue().index() >= index)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     long getIndex(long term) {
+        return configuration.get().listIdSets().stream()
+                .mapToLong(voterIds -> getIndex(term, voterIds))
+                .min()
+                .orElseThrow();
+    }
+
+    private long getIndex(long term, List<Integer> voterIds) {
+        int requiredFollowerCount =
+                Math.min(voterIds.size(), (voterIds.size() + 3) / 2) - (voterIds.contains(nodeId) ? 1 : 0);
         if (requiredFollowerCount == 0) {
             return Long.MAX_VALUE;
         }
-        return matchesByPeerId.values().stream()
-                .filter(match -> match.term() == term)
+        return voterIds.stream()
+                .map(matchesByPeerId::get)
+                .filter(match -> match != null && match.term() == term)
                 .map(Match::index)
                 .sorted(Comparator.reverseOrder())
                 .skip(requiredFollowerCount - 1L)

@@ -43,11 +43,14 @@ final class SnapshotChunks {
                     .addFileChunks(fileChunk)
                     .setTotalSize(content.length)
                     .setDone(last);
-            requests.add(InstallSnapshotRequestProto.newBuilder()
+            InstallSnapshotRequestProto.Builder request = InstallSnapshotRequestProto.newBuilder()
                     .setServerRequest(header)
                     .setLeaderTerm(term)
-                    .setSnapshotChunk(chunk)
-                    .build());
+                    .setSnapshotChunk(chunk);
+            if (last && file.configurationEntry() != null) {
+                request.setLastRaftConfigurationLogEntryProto(file.configurationEntry());
+            }
+            requests.add(request.build());
         }
         return requests;
     }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -27,16 +28,28 @@ final class SnapshotStore implements StateMachineStorage {
     private static final MessageCodec<Snapshot> CODEC = MessageCodec.create(Snapshot.class);
     private static final Pattern FILE_NAME = SimpleStateMachineStorage.SNAPSHOT_REGEX;
 
-    /** @param position the last controller entry; Raft's own entries may follow it in the covered log */
-    record Snapshot(Position position, byte[] state) {}
+    /**
+     * @param position the last controller entry; Raft's own entries may follow it in the covered log
+     * @param configuration at the end of the covered log; null after a snapshot of release 0.3.0, until the next
+     *     configuration entry
+     */
+    record Snapshot(
+            Position position, byte[] state, @Nullable VoterConfiguration configuration) {}
 
-    record SnapshotFile(TermIndex covered, Path relativePath, byte[] content) {}
+    record SnapshotFile(
+            TermIndex covered,
+            Path relativePath,
+            byte[] content,
+            @Nullable LogEntryProto configurationEntry) {}
+
+    private record DecodedPosition(long coveredIndex, long lastEntryIndex) {}
 
     private final FileSystem fileSystem;
     private final DurableFiles files;
     private final Path groupDirectory;
     private final Path directory;
     private volatile @Nullable SingleFileSnapshotInfo latest;
+    private volatile @Nullable DecodedPosition decodedPosition;
 
     /** The thread that is installing a snapshot. It holds this object's monitor. */
     private volatile @Nullable Thread installingThread;
@@ -70,9 +83,21 @@ final class SnapshotStore implements StateMachineStorage {
     /** @throws MalformedDataException if the snapshot is corrupt */
     synchronized @Nullable Snapshot readSnapshot() throws IOException {
         SingleFileSnapshotInfo info = latest;
-        return info == null
-                ? null
-                : CODEC.decode(DurableFiles.readChecksummedFile(info.getFile().getPath()));
+        if (info == null) {
+            return null;
+        }
+        Snapshot snapshot =
+                CODEC.decode(DurableFiles.readChecksummedFile(info.getFile().getPath()));
+        decodedPosition =
+                new DecodedPosition(info.getIndex(), snapshot.position().index());
+        return snapshot;
+    }
+
+    /** Returns the index of the snapshot's last controller entry, or an upper bound until it has been read. */
+    long getLastEntryIndex() {
+        long coveredIndex = getCoveredPosition().index();
+        DecodedPosition decoded = decodedPosition;
+        return decoded != null && decoded.coveredIndex() == coveredIndex ? decoded.lastEntryIndex() : coveredIndex;
     }
 
     /**
@@ -84,7 +109,18 @@ final class SnapshotStore implements StateMachineStorage {
         SingleFileSnapshotInfo info = Objects.requireNonNull(latest);
         Path file = info.getFile().getPath();
         return new SnapshotFile(
-                info.getTermIndex(), groupDirectory.relativize(file), DurableFiles.readVerifiedContent(file));
+                info.getTermIndex(),
+                groupDirectory.relativize(file),
+                DurableFiles.readVerifiedContent(file),
+                readConfigurationEntry());
+    }
+
+    /** Returns the configuration of the snapshot, if it has one. */
+    synchronized @Nullable LogEntryProto readConfigurationEntry() throws IOException {
+        Snapshot snapshot = readSnapshot();
+        return snapshot == null || snapshot.configuration() == null
+                ? null
+                : snapshot.configuration().toEntry(getCoveredPosition());
     }
 
     /** @throws MalformedDataException if the snapshot is corrupt on the disk */

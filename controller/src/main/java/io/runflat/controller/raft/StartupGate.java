@@ -1,25 +1,30 @@
 package io.runflat.controller.raft;
 
+import io.runflat.common.Endpoint;
 import io.runflat.control.log.MetadataLog.BrokerReport;
 import io.runflat.control.log.MetadataLog.Position;
 import io.runflat.controller.raft.MemberStatus.StorageState;
+import io.runflat.metadata.MetadataRecord.VoterSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Derives upper bounds on the votes and acknowledgments that a starting member may have lost with an empty or old disk.
- * Thread-safe; does no I/O and reads no clock. The first row that matches decides:
+ * Thread-safe; does no I/O and reads no clock. The voter sets are those of the longest log among the responses, and
+ * during a change the table must hold for both. The first row that matches decides:
  *
  * <pre>
  * members that response   condition                          bounds from         delay
  * all                   all are empty, none is damaged     statuses            none
  * all                   a majority is intact               statuses            none
- * some                  intact peers meet every quorum     statuses            FALLBACK_DELAY_MS
+ * some                  a majority are intact peers        statuses            FALLBACK_DELAY_MS
  * some                  a majority is intact               statuses, brokers   FALLBACK_DELAY_MS after the BrokerConfirmation
  * all                   at least one is intact             statuses, brokers   FALLBACK_DELAY_MS after the BrokerConfirmation
  * </pre>
@@ -39,16 +44,19 @@ final class StartupGate {
      */
     record Bounds(long term, Position position) {}
 
+    /** From the strongest to the weakest. */
     private enum Confirmation {
-        INSUFFICIENT,
         ALL_MEMBERS,
         QUORUM_INTERSECTION,
-        BROKER_POSITIONS
+        BROKER_POSITIONS,
+        INSUFFICIENT
     }
 
     private record ReceivedStatus(MemberStatus status, long receiveTimeMs) {}
 
-    private final int memberCount;
+    private final int nodeId;
+    private final VoterSet configuredVoters;
+    private VoterSet voterSet;
     private final Map<Integer, ReceivedStatus> peerStatuses = new TreeMap<>();
     private long highestTerm;
     private Position highestAppliedPosition = Position.NONE;
@@ -58,8 +66,25 @@ final class StartupGate {
     private long confirmationChangeTimeMs;
     private @Nullable Bounds bounds;
 
-    StartupGate(int memberCount) {
-        this.memberCount = memberCount;
+    /** {@code configuredVoters} apply while no response has a logged set. */
+    StartupGate(int nodeId, Map<Integer, Endpoint> configuredVoters) {
+        this.nodeId = nodeId;
+        this.configuredVoters = new VoterSet(new TreeMap<>(configuredVoters), null, List.of());
+        voterSet = this.configuredVoters;
+    }
+
+    /** Returns the sets that the last call of {@link #computeBounds} has used. */
+    synchronized VoterSet getVoterSet() {
+        return voterSet;
+    }
+
+    /** Returns whether a peer has applied the removal of this member. */
+    synchronized boolean isRemoved() {
+        return peerStatuses.values().stream()
+                .map(ReceivedStatus::status)
+                .filter(status -> status.appliedPosition().equals(status.lastPosition()))
+                .map(StartupGate::findVoterSet)
+                .anyMatch(voters -> voters != null && voters.removedIds().contains(nodeId));
     }
 
     /** {@code status} must answer a request that was sent after this member started. */
@@ -84,6 +109,7 @@ final class StartupGate {
         List<MemberStatus> statuses = new ArrayList<>(List.of(localStatus));
         peerStatuses.values().forEach(received -> statuses.add(received.status()));
 
+        voterSet = Objects.requireNonNullElse(findVoterSet(findLongestLog(statuses)), configuredVoters);
         Confirmation currentConfirmation = classifyConfirmation(localStatus, statuses);
         if (currentConfirmation != confirmation) {
             confirmation = currentConfirmation;
@@ -108,18 +134,42 @@ final class StartupGate {
     }
 
     private Confirmation classifyConfirmation(MemberStatus localStatus, List<MemberStatus> statuses) {
-        int majority = memberCount / 2 + 1;
-        boolean allResponded = statuses.size() == memberCount;
-        long intactCount = statuses.stream().filter(MemberStatus::isIntact).count();
-        long intactPeerCount = intactCount - (localStatus.isIntact() ? 1 : 0);
+        if (voterSet.listIdSets().stream().noneMatch(voterIds -> voterIds.contains(nodeId))) {
+            missingConfirmation = "kafka-metadata-quorum add-controller, because the voters are "
+                    + voterSet.current().keySet();
+            return Confirmation.INSUFFICIENT;
+        }
+        return voterSet.listIdSets().stream()
+                .map(voterIds -> classifySet(voterIds, localStatus, statuses))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    /** {@code statuses} includes non-members, whose logs count although their responses do not. */
+    private Confirmation classifySet(Set<Integer> voterIds, MemberStatus localStatus, List<MemberStatus> statuses) {
+        List<MemberStatus> memberStatuses = new ArrayList<>();
+        voterIds.stream()
+                .map(peerStatuses::get)
+                .filter(Objects::nonNull)
+                .forEach(received -> memberStatuses.add(received.status()));
+        long intactPeerCount =
+                memberStatuses.stream().filter(MemberStatus::isIntact).count();
+        if (voterIds.contains(nodeId)) {
+            memberStatuses.add(localStatus);
+        }
+        int majority = voterIds.size() / 2 + 1;
+        boolean allResponded = memberStatuses.size() == voterIds.size();
+        long intactCount =
+                memberStatuses.stream().filter(MemberStatus::isIntact).count();
         if (allResponded && (intactCount >= majority || statuses.stream().allMatch(StartupGate::isEmpty))) {
             return Confirmation.ALL_MEMBERS;
         }
-        if (intactPeerCount > memberCount - majority) {
+        // A set of two never changes, and each of its quorums has the peer.
+        if (intactPeerCount >= (voterIds.size() == 2 ? 1 : majority)) {
             return Confirmation.QUORUM_INTERSECTION;
         }
-        boolean logMaySurvive =
-                intactCount >= majority || (allResponded && statuses.stream().anyMatch(StartupGate::hasIntactLog));
+        boolean logMaySurvive = intactCount >= majority
+                || (allResponded && memberStatuses.stream().anyMatch(StartupGate::hasIntactLog));
         String missing = logMaySurvive
                 ? brokerConfirmation.findMissingConfirmation(findLongestLog(statuses))
                 : "more controllers with an intact log of this history";
@@ -150,6 +200,10 @@ final class StartupGate {
                 statuses,
                 Comparator.comparing(MemberStatus::lastPosition, Positions.ORDER)
                         .thenComparing(status -> status.summary() != null));
+    }
+
+    private static @Nullable VoterSet findVoterSet(MemberStatus status) {
+        return status.summary() == null ? null : status.summary().voterSet();
     }
 
     private static boolean isEmpty(MemberStatus status) {

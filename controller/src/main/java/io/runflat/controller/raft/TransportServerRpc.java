@@ -4,6 +4,7 @@ import io.runflat.controller.raft.PeerProtocol.Method;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -35,6 +36,8 @@ final class TransportServerRpc implements RaftServerRpc, ServerFactory {
     private final QuorumConfirmation quorumConfirmation;
     private final RedundantIndex redundantIndex;
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
+    private @Nullable ReplicationOrder replicationOrder;
+    private volatile boolean shutdownRequested;
 
     TransportServerRpc(
             PeerClient client,
@@ -51,14 +54,28 @@ final class TransportServerRpc implements RaftServerRpc, ServerFactory {
         this.redundantIndex = redundantIndex;
     }
 
-    /** Returns the followers of this member's latest leadership. */
-    Collection<FollowerInfo> getFollowers() {
-        return followers.values();
+    /** Returns the followers of this member's latest leadership that are in its newest set. */
+    Collection<FollowerInfo> getFollowers(RaftServer.Division division) {
+        List<Integer> voterIds =
+                VoterConfiguration.fromRatis(division.getRaftConf()).newIds();
+        return followers.values().stream()
+                .filter(follower -> voterIds.contains(RatisIds.toNodeId(follower.getId())))
+                .toList();
+    }
+
+    /** Returns whether a leader has told this member that it is not a voter. */
+    boolean isShutdownRequested() {
+        return shutdownRequested;
     }
 
     @Override
-    public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+    public synchronized LogAppender newLogAppender(
+            RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
         followers.put(follower.getId(), follower);
+        long term = division.getInfo().getCurrentTerm();
+        if (replicationOrder == null || replicationOrder.getTerm() != term) {
+            replicationOrder = new ReplicationOrder(RatisIds.toNodeId(division.getId()), term);
+        }
         return new FollowerAppender(
                 division,
                 leader,
@@ -67,17 +84,23 @@ final class TransportServerRpc implements RaftServerRpc, ServerFactory {
                 directory.getSnapshots(),
                 failures,
                 quorumConfirmation,
-                redundantIndex);
+                redundantIndex,
+                replicationOrder);
     }
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        voteFilter.checkCandidate(request);
+        voteFilter.checkOutboundRequest(request);
         if (!request.getPreVote()) {
             failures.runDiskOperation(directory::syncLogDirectory);
         }
         int peerId = getTargetId(request.getServerRequest());
-        return client.callPeer(peerId, Method.REQUEST_VOTE, request, RequestVoteReplyProto.parser());
+        RequestVoteReplyProto reply =
+                client.callPeer(peerId, Method.REQUEST_VOTE, request, RequestVoteReplyProto.parser());
+        if (reply.getShouldShutdown()) {
+            shutdownRequested = true;
+        }
+        return reply;
     }
 
     @Override

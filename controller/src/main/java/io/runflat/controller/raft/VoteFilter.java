@@ -5,9 +5,25 @@ import java.io.IOException;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 
-/** Enforces the position bound of the {@link StartupGate} on inbound and outbound vote requests. Thread-safe. */
+/**
+ * Enforces the position bound of the {@link StartupGate} on inbound and outbound vote requests, and can suspend the
+ * outbound ones. Thread-safe.
+ */
 final class VoteFilter {
     private volatile Position minimumPosition = new Position(Long.MAX_VALUE, Long.MAX_VALUE);
+    private volatile boolean candidacySuspended;
+
+    /** While it is suspended, this member cannot become the leader of a term above its current one. */
+    void setCandidacySuspended(boolean isSuspended) {
+        candidacySuspended = isSuspended;
+    }
+
+    void checkOutboundRequest(RequestVoteRequestProto request) throws IOException {
+        if (candidacySuspended) {
+            throw new IOException("A voter change of an earlier term has yet to reach Ratis");
+        }
+        checkCandidate(request);
+    }
 
     void setMinimumPosition(Position position) {
         minimumPosition = position;

@@ -12,6 +12,7 @@ import io.runflat.control.log.MetadataLog.Position;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,10 +27,16 @@ class MemberHistoryTest {
 
     private final MemberHistory history = new MemberHistory();
     private final List<LogEntryProto> entries = new ArrayList<>();
+    private long snapshotEntryIndex = Position.NONE.index();
     private final RaftLogView log = new RaftLogView() {
         @Override
         public Position getEndPosition() {
             return new Position(entries.getLast().getTerm(), entries.getLast().getIndex());
+        }
+
+        @Override
+        public long getSnapshotEntryIndex() {
+            return snapshotEntryIndex;
         }
 
         @Override
@@ -94,7 +101,7 @@ class MemberHistoryTest {
     @Test
     void truncatedTailOfTheRecoveredLogDoesNotCount() {
         history.updateSummary(new LogSummary(
-                FORMATION_ID, new Position(1, 6), 6, MetadataHistory.EMPTY, 4, 1, List.of(), List.of(), null));
+                FORMATION_ID, new Position(1, 6), 6, MetadataHistory.EMPTY, 4, 1, List.of(), List.of(), null, null));
         history.updateAppliedSummary(createSummary(1, 4));
         addRaftEntry(5, 5);
 
@@ -104,9 +111,18 @@ class MemberHistoryTest {
 
     /** The leader may have committed these entries, and the brokers may have witnessed later ones. */
     @Test
-    void gateAsksTheBrokersThatUnappliedEntriesOfTheSameTermRegister() {
+    void gateAsksTheBrokersThatUnappliedEntriesOfTheSameTermRegister() throws IOException {
         history.updateAppliedSummary(new LogSummary(
-                FORMATION_ID, new Position(1, 4), 4, MetadataHistory.EMPTY, 4, 1, List.of(1, 2, 3), List.of(3), null));
+                FORMATION_ID,
+                new Position(1, 4),
+                4,
+                MetadataHistory.EMPTY,
+                4,
+                1,
+                List.of(1, 2, 3),
+                List.of(3),
+                null,
+                null));
         BrokerInfo added = new BrokerInfo(4, 1, null, Map.of(), new Endpoint("broker", 1), 1, List.of(), true, false);
         addMetadataEntry(1, 5, 5, List.of(new MetadataRecord.Broker(added, 1, List.of())));
         assertThat(history.summarizeForGate(log, log.getEndPosition()).brokerIds())
@@ -116,6 +132,32 @@ class MemberHistoryTest {
         LogSummary summary = history.summarizeForGate(log, log.getEndPosition());
         assertThat(summary.brokerIds()).containsExactly(1, 3, 4);
         assertThat(summary.version()).isEqualTo(6);
+    }
+
+    /** The snapshot may have a voter change, which the status would omit. */
+    @Test
+    void gateGetsNoStatusUntilAnInstalledSnapshotIsLoaded() throws IOException {
+        history.updateAppliedSummary(createSummary(1, 4));
+        snapshotEntryIndex = 8;
+        addMetadataEntry(1, 9, 9, List.of());
+
+        assertThatIOException()
+                .isThrownBy(() -> history.summarizeForGate(log, log.getEndPosition()))
+                .withMessageContaining("loading a snapshot");
+
+        history.updateAppliedSummary(createSummary(1, 8));
+        assertThat(history.summarizeForGate(log, log.getEndPosition()).version())
+                .isEqualTo(9);
+    }
+
+    @Test
+    void gateGetsNoStatusWhoseEndWasTruncated() {
+        history.updateAppliedSummary(createSummary(1, 4));
+        addRaftEntry(5, 5);
+
+        assertThatIOException()
+                .isThrownBy(() -> history.summarizeForGate(log, new Position(1, 5)))
+                .withMessageContaining("truncated");
     }
 
     private void assertAccepted(LogSummary peerSummary) {
@@ -151,6 +193,7 @@ class MemberHistoryTest {
                 term,
                 List.of(),
                 List.of(),
+                null,
                 null);
     }
 }

@@ -1,5 +1,6 @@
 package io.runflat.controller.raft;
 
+import static io.runflat.controller.raft.Stubs.createStub;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,12 +8,10 @@ import io.runflat.common.Endpoint;
 import io.runflat.controller.raft.PeerProtocol.Method;
 import io.runflat.storage.file.LocalFileSystem;
 import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -129,13 +128,5 @@ class PeerRequestHandlerTest {
         return CompletableFuture.completedFuture(AppendEntriesReplyProto.newBuilder()
                 .setResult(AppendEntriesReplyProto.AppendResult.SUCCESS)
                 .build());
-    }
-
-    private static <T> T createStub(Class<T> type, Map<String, Callable<?>> methods) {
-        return type.cast(Proxy.newProxyInstance(
-                type.getClassLoader(),
-                new Class<?>[] {type},
-                (_, method, _) -> Objects.requireNonNull(methods.get(method.getName()), method.getName())
-                        .call()));
     }
 }

@@ -4,6 +4,7 @@ import static io.runflat.controller.raft.StartupGate.FALLBACK_DELAY_MS;
 import static io.runflat.controller.raft.StartupGate.TERM_MARGIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.Endpoint;
 import io.runflat.control.log.LogSummary;
 import io.runflat.control.log.MetadataHistory;
 import io.runflat.control.log.MetadataLog.BrokerReport;
@@ -12,6 +13,9 @@ import io.runflat.control.log.VersionStamp;
 import io.runflat.controller.raft.MemberStatus.StorageState;
 import io.runflat.controller.raft.StartupGate.Bounds;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,13 +28,13 @@ class StartupGateTest {
     private static final int BRANCH_ID = 22;
     private static final long LONG_WAIT_MS = 10 * FALLBACK_DELAY_MS;
 
-    private StartupGate gate = new StartupGate(3);
+    private StartupGate gate = createGate(3);
     private long nowMs;
 
     @Test
     void singleMemberNeedsNoConfirmation() {
-        assertThat(new StartupGate(1).computeBounds(EMPTY, 0)).isEqualTo(new Bounds(0, Position.NONE));
-        assertThat(new StartupGate(1).computeBounds(createStatus(4, 9), 0)).isEqualTo(createBounds(4, 4, 9));
+        assertThat(createGate(1).computeBounds(EMPTY, 0)).isEqualTo(new Bounds(0, Position.NONE));
+        assertThat(createGate(1).computeBounds(createStatus(4, 9), 0)).isEqualTo(createBounds(4, 4, 9));
     }
 
     @Test
@@ -120,7 +124,7 @@ class StartupGateTest {
 
     @Test
     void threeIntactPeersOfFiveNeedNoBrokerPosition() {
-        gate = new StartupGate(5);
+        gate = createGate(5);
         MemberStatus peer = createStatus(2, 10);
         assertThat(pollFor(LONG_WAIT_MS, EMPTY, peer, peer, EMPTY)).isNull();
         assertThat(pollFor(FALLBACK_DELAY_MS - 200, EMPTY, peer, peer, createStatus(2, 11)))
@@ -246,7 +250,7 @@ class StartupGateTest {
         Position position = new Position(2, 17);
         MetadataHistory history = new MetadataHistory(List.of(new MetadataHistory.Branch(2, 1, BRANCH_ID)), 0);
         LogSummary summary =
-                new LogSummary(FORMATION_ID, position, 17, history, 15, 2, brokerIds, brokerIds, formerBrokerIds);
+                new LogSummary(FORMATION_ID, position, 17, history, 15, 2, brokerIds, brokerIds, formerBrokerIds, null);
         return new MemberStatus(StorageState.INTACT, 2, position, Position.NONE, summary);
     }
 
@@ -267,7 +271,16 @@ class StartupGateTest {
             long version, List<Integer> brokerIds, List<Integer> unfencedIds) {
         Position position = new Position(2, version);
         LogSummary summary = new LogSummary(
-                FORMATION_ID, position, version, MetadataHistory.EMPTY, version - 1, 2, brokerIds, unfencedIds, null);
+                FORMATION_ID,
+                position,
+                version,
+                MetadataHistory.EMPTY,
+                version - 1,
+                2,
+                brokerIds,
+                unfencedIds,
+                null,
+                null);
         return new MemberStatus(StorageState.INTACT, 2, position, Position.NONE, summary);
     }
 
@@ -295,5 +308,12 @@ class StartupGateTest {
 
     private static Bounds createBounds(long term, long positionTerm, long positionIndex) {
         return new Bounds(term, new Position(positionTerm, positionIndex));
+    }
+
+    /** The peers have the IDs from 0, and the local member has the highest. */
+    private static StartupGate createGate(int memberCount) {
+        Map<Integer, Endpoint> voters = new TreeMap<>();
+        IntStream.range(0, memberCount).forEach(id -> voters.put(id, new Endpoint("controller-" + id, 9093)));
+        return new StartupGate(memberCount - 1, voters);
     }
 }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileSystem;
+import io.runflat.control.log.CommittedMetadata;
 import io.runflat.control.log.MetadataLog;
 import io.runflat.control.log.MetadataLog.Position;
 import io.runflat.storage.file.LocalFileSystem;
@@ -15,6 +16,7 @@ import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -95,6 +97,14 @@ final class TestMember implements MetadataLog.Listener {
         return log.getRedundantIndex(getLeadership().term());
     }
 
+    Set<Integer> findStableVoterIds() {
+        return log.findStableVoterIds();
+    }
+
+    void changeVoters(Set<Integer> currentIds, Set<Integer> targetIds) {
+        log.changeVoters(getLeadership().term(), currentIds, targetIds);
+    }
+
     boolean isSnapshotLoaded() {
         return snapshotLoaded;
     }
@@ -165,6 +175,7 @@ final class TestMember implements MetadataLog.Listener {
         }
         position = committed;
         entries.add(new String(entry, StandardCharsets.US_ASCII).trim());
+        publishSummary();
     }
 
     @Override
@@ -173,6 +184,11 @@ final class TestMember implements MetadataLog.Listener {
         snapshotLoaded = true;
         entries = new CopyOnWriteArrayList<>(
                 new String(snapshot, StandardCharsets.US_ASCII).trim().lines().toList());
+        publishSummary();
+    }
+
+    private void publishSummary() {
+        log.publishSummary(new CommittedMetadata().createSummary(position, 0, 0));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.runflat.kafka.admin;
 
+import io.runflat.common.Endpoint;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.DescribeQuorumRequest;
 import io.runflat.kafka.api.AccessRule;
@@ -22,10 +23,12 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Names the active controller and each voter's log end. There is one quorum, so the request's partition is not
- * examined.
+ * Names the active controller and each voter's log end and address. There is one quorum, so the request's partition is
+ * not examined.
  */
 public final class DescribeQuorumApi implements ApiFamily {
+    private static final String LISTENER_NAME = "CONTROLLER";
+    private static final short FIRST_VERSION_WITH_NODES = 2;
     private static final long UNKNOWN_OFFSET = -1;
 
     private final ControllerChannel controller;
@@ -50,10 +53,10 @@ public final class DescribeQuorumApi implements ApiFamily {
                 new DescribeQuorumRequest(),
                 RequestTimeouts.DEFAULT_MS,
                 context.getLoop(),
-                quorum -> context.buildResponse(0, () -> createResponse(quorum)));
+                quorum -> context.buildResponse(0, () -> createResponse(quorum, context.getVersion())));
     }
 
-    private static DescribeQuorumResponseData createResponse(DescribeQuorumRequest.Response quorum) {
+    private static DescribeQuorumResponseData createResponse(DescribeQuorumRequest.Response quorum, short version) {
         if (quorum.error() != ControllerError.NONE) {
             return new DescribeQuorumResponseData().setErrorCode(Errors.REQUEST_TIMED_OUT.code());
         }
@@ -69,10 +72,25 @@ public final class DescribeQuorumApi implements ApiFamily {
                                 .setReplicaId(voterId)
                                 .setLogEndOffset(getEndOffset(matchIndexes.getOrDefault(voterId, -1L))))
                         .toList());
+        DescribeQuorumResponseData.NodeCollection nodes = new DescribeQuorumResponseData.NodeCollection();
+        if (version >= FIRST_VERSION_WITH_NODES) {
+            quorum.voters().forEach((voterId, endpoint) -> nodes.add(createNode(voterId, endpoint)));
+        }
         return new DescribeQuorumResponseData()
+                .setNodes(nodes)
                 .setTopics(List.of(new TopicData()
                         .setTopicName(Topic.CLUSTER_METADATA_TOPIC_NAME)
                         .setPartitions(List.of(partition))));
+    }
+
+    private static DescribeQuorumResponseData.Node createNode(int voterId, Endpoint endpoint) {
+        DescribeQuorumResponseData.Node node = new DescribeQuorumResponseData.Node().setNodeId(voterId);
+        node.listeners()
+                .add(new DescribeQuorumResponseData.Listener()
+                        .setName(LISTENER_NAME)
+                        .setHost(endpoint.host())
+                        .setPort(endpoint.port()));
+        return node;
     }
 
     private static long getEndOffset(long matchIndex) {

@@ -246,8 +246,15 @@ public final class NodeConfig {
     private Listeners validateController() {
         Endpoint voterEndpoint = voters.get(getNodeId());
         if (voterEndpoint == null) {
-            throw values.createConflict(
-                    Settings.NODE_ID, "expected an ID in controller.quorum.voters " + voters.keySet());
+            voterEndpoint = values.findValue(Settings.ADVERTISED_LISTENERS)
+                    .or(() -> values.findValue(Settings.LISTENERS))
+                    .map(entries -> entries.getFirst().getValue())
+                    .filter(endpoint -> !endpoint.host().isEmpty() && !voters.containsValue(endpoint))
+                    .orElseThrow(
+                            () -> values.createConflict(
+                                    Settings.NODE_ID,
+                                    "expected an ID in controller.quorum.voters " + voters.keySet()
+                                            + ", or for a controller that is to be added, listeners with its own host and port"));
         }
         if (getDirectories().size() > 1) {
             throw values.createConflict(Settings.LOG_DIRS, "a controller takes one directory");

@@ -41,8 +41,10 @@ final class Settings {
             "node.id", createIntRange(0, MAX_VALUE), "Unique among the brokers and controllers of the cluster.");
     static final Setting<String> CLUSTER_ID = defineRequired(
             "cluster.id", ValueFormat.TEXT, "The same on every node. Nodes with different values refuse each other.");
-    static final Setting<List<Map.Entry<Integer, Endpoint>>> CONTROLLER_QUORUM_VOTERS =
-            defineRequired("controller.quorum.voters", AddressFormats.VOTERS, "Every controller of the cluster.");
+    static final Setting<List<Map.Entry<Integer, Endpoint>>> CONTROLLER_QUORUM_VOTERS = defineRequired(
+            "controller.quorum.voters",
+            AddressFormats.VOTERS,
+            "The controllers that form the cluster. After a voter change, only addresses.");
     static final Setting<List<Path>> LOG_DIRS = defineRequired(
             "log.dirs",
             ValueFormat.createList(

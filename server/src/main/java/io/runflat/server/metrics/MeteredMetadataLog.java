@@ -5,9 +5,12 @@ import io.runflat.common.LatencyHistogram;
 import io.runflat.control.log.LogSummary;
 import io.runflat.control.log.MetadataLog;
 import io.runflat.control.log.MetadataLog.Position;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /** Times the commits of a controller's own entries. Owned by the controller's loop, except for collection. */
 final class MeteredMetadataLog implements MetadataLog, MetricSource {
@@ -108,6 +111,21 @@ final class MeteredMetadataLog implements MetadataLog, MetricSource {
     @Override
     public Map<Integer, Long> getMatchIndexes() {
         return delegate.getMatchIndexes();
+    }
+
+    @Override
+    public List<Integer> listFollowersAt(long term, long index) {
+        return delegate.listFollowersAt(term, index);
+    }
+
+    @Override
+    public @Nullable Set<Integer> findStableVoterIds() {
+        return delegate.findStableVoterIds();
+    }
+
+    @Override
+    public void changeVoters(long term, Set<Integer> currentIds, Set<Integer> targetIds) {
+        delegate.changeVoters(term, currentIds, targetIds);
     }
 
     @Override

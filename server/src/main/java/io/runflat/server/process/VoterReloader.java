@@ -50,13 +50,11 @@ final class VoterReloader {
                             PropertiesFile.readEntries(configFile, _ -> {}), machine, _ -> {})
                     .createControllerConfig()
                     .voters();
-            if (!configured.keySet().equals(voters.keySet())) {
-                throw new ConfigException(
-                        "the voter IDs " + voters.keySet() + " cannot change to " + configured.keySet());
-            }
-            if (!configured.equals(voters)) {
+            // Other IDs take effect at the next start, and only as addresses: the metadata log decides the voters.
+            configured.keySet().retainAll(voters.keySet());
+            if (!voters.entrySet().containsAll(configured.entrySet())) {
                 voters.putAll(configured);
-                LOG.info("controller.quorum.voters is now {}", configured);
+                LOG.info("controller.quorum.voters is now {}", voters);
             }
             lastError = null;
         } catch (ConfigException e) {
