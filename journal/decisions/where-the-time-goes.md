@@ -161,3 +161,8 @@ The relay had a p50 of 19 ms and a p99 of 9,100 on the median load machine.
 - **Demotions may feed the overload.** A fifth of the brokers led nothing, among them several whose hosts took only 0.1 to 0.3 cores. Their neighbors then led up to 1.6 times the mean. The first three demotions of the last run came within 15 s of the brokers' start, as the clients connected.
 
 The next experiments are a run without demotions for delay, and one that sheds a slow broker's leaderships in steps while the balancer stays active. Both need hosts on which the relay keeps up.
+
+## Larger machines
+
+Question for 60 brokers: with 8 cores each, so that the tunnels and the JVM no longer wait for each other, and 40 load machines, does the relay keep up? If so, what is the main job's latency, and which demotions occur?
+A slow broker needs one of six tokens, so most of the 13 brokers that led nothing must have been demoted as unreachable.
