@@ -123,6 +123,21 @@ class ImpairmentTest {
     }
 
     @Test
+    void slightOutliersLeaveTheThirdTokenForASevereOne() {
+        startCluster(30);
+        for (int round = 0; round < 10; round++) {
+            List.of(10, 16, 22).forEach(brokerId -> pauseBroker(brokerId, 100));
+            cluster.scheduler.runForMs(700);
+        }
+        assertThat(getImpairments()).hasSize(2);
+
+        slowDown(1, 40, 0);
+
+        cluster.waitUntil(() -> cluster.getPartition(partitionId).leader() != 1, DETECTION_MS);
+        assertThat(getImpairments()).hasSize(3).containsKey(1);
+    }
+
+    @Test
     void demotesOnlyAboveTheConfiguredMinimumDelay() {
         startCluster(4);
         var change = new AlterTopicConfigsRequest.Change(

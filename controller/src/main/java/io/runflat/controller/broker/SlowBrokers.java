@@ -2,6 +2,7 @@ package io.runflat.controller.broker;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.FlappingBackoff;
+import io.runflat.control.protocol.HealthReport;
 import io.runflat.controller.broker.LinkDelays.Outlier;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.Impairment;
@@ -31,6 +32,12 @@ final class SlowBrokers {
 
     /** One needless demotion leaves a token for a fault. */
     private static final int MIN_TOKEN_COUNT = 2;
+
+    /**
+     * The tokens beyond {@link #MIN_TOKEN_COUNT} need this late time. A large cluster on shared hosts always has slight
+     * outliers, which would take every token, although each of them delays only a small share of all records.
+     */
+    private static final long SEVERE_LATE_MS = HealthReport.WINDOW_MS / 4;
 
     private static final class BrokerState {
         private final FlappingBackoff backoff = new FlappingBackoff(MAX_BACKOFF_FACTOR, TOKEN_PERIOD_MS);
@@ -70,18 +77,20 @@ final class SlowBrokers {
         }
         candidates.sort(Comparator.comparingInt(Outlier::lateMs).reversed());
         int tokenCount = Math.max(MIN_TOKEN_COUNT, brokers.size() / BROKERS_PER_TOKEN);
+        long holderCount = states.values().stream().filter(this::hasToken).count();
         for (Outlier outlier : candidates) {
             BrokerState state = states.computeIfAbsent(outlier.brokerId(), _ -> new BrokerState());
-            if (hasToken(state)
-                    || states.values().stream().filter(this::hasToken).count() < tokenCount) {
+            if (hasToken(state) || holderCount < (outlier.lateMs() >= SEVERE_LATE_MS ? tokenCount : MIN_TOKEN_COUNT)) {
                 demoteBroker(state, outlier);
                 return true;
             }
             if (state.outlierMs - elapsedMs < CONFIRMATION_MS) {
                 LOG.warn(
-                        "Broker {} is slow but keeps its leaderships, because {} others were demoted within {} ms",
+                        "Broker {} is slow but keeps its leaderships: its links were late for {} ms of the window, and"
+                                + " {} others were demoted within {} ms",
                         outlier.brokerId(),
-                        tokenCount,
+                        outlier.lateMs(),
+                        holderCount,
                         TOKEN_PERIOD_MS);
             }
         }
