@@ -49,6 +49,7 @@ import io.runflat.kafka.security.ByteQuotas;
 import io.runflat.kafka.security.ClientSecurity;
 import io.runflat.kafka.security.ClientSession;
 import io.runflat.kafka.security.ParameterForms;
+import io.runflat.kafka.security.TokenIssuers;
 import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.lifecycle.MetadataListener;
 import io.runflat.replication.Shard;
@@ -131,7 +132,8 @@ public final class KafkaServer implements AutoCloseable {
                 shards::getImage,
                 environment.nonceRandom(),
                 new ByteQuotas(environment.heapBytes()),
-                new ParameterForms());
+                new ParameterForms(),
+                new TokenIssuers(config.security(), environment.workerLoopFactory()));
         this.producerIds = new ProducerIdApi(config.brokerId(), shards, controller);
         ControllerChannel adminChannel = new ClientControllerChannel(controller);
         BrokerLoggers loggers = new BrokerLoggers(config.brokerId(), environment.logLevels());

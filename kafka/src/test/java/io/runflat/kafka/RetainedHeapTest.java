@@ -251,8 +251,8 @@ class RetainedHeapTest {
         BEFORE_LOGIN;
 
         SecurityConfig createConfig() {
-            var listener =
-                    new SecurityConfig.Listener(this == BEFORE_LOGIN ? List.of("SCRAM-SHA-256") : List.of(), null);
+            var listener = new SecurityConfig.Listener(
+                    this == BEFORE_LOGIN ? List.of("SCRAM-SHA-256") : List.of(), null, null);
             return new SecurityConfig(
                     Map.of("EXTERNAL", listener),
                     this != ALLOWED,

@@ -430,7 +430,7 @@ class SaslTest {
 
     private static TestBroker createBroker(long sessionLifetimeMs, Boolean isBootstrapEnabled) {
         return new TestBroker(new SecurityConfig(
-                Map.of("EXTERNAL", new SecurityConfig.Listener(List.of("PLAIN", "SCRAM-SHA-256"), null)),
+                Map.of("EXTERNAL", new SecurityConfig.Listener(List.of("PLAIN", "SCRAM-SHA-256"), null, null)),
                 true,
                 Set.of("User:admin"),
                 false,

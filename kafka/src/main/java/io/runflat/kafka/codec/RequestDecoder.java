@@ -54,8 +54,8 @@ public final class RequestDecoder {
             throw new MalformedDataException(api.key().name + " precedes SASL authentication");
         }
         if (api.requiresAuthentication() && session.hasExpired()) {
-            throw new MalformedDataException(
-                    api.key().name + " follows the end of the SASL session; see connections.max.reauth.ms");
+            throw new MalformedDataException(api.key().name
+                    + " follows the end of the SASL session, by connections.max.reauth.ms or its token's expiration");
         }
         if (api.requiresAuthentication() && session.isRevoked()) {
             throw new MalformedDataException(api.key().name + " follows the deletion of the session's credential");

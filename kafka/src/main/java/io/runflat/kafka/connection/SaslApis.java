@@ -22,9 +22,6 @@ import org.apache.kafka.common.protocol.Errors;
  * it.
  */
 public final class SaslApis implements ApiFamily {
-    /** The same for an unknown user and a wrong password. */
-    private static final String FAILURE_MESSAGE = "Authentication failed: invalid user name or password";
-
     @Override
     public void registerHandlers(ApiRegistry registry) {
         registry.registerApi(
@@ -69,22 +66,31 @@ public final class SaslApis implements ApiFamily {
             request.sendLastResponse(createFailure(Errors.ILLEGAL_SASL_STATE, reason), reason);
             return;
         }
+        // Counting from the arrival hides how long the evaluation took.
+        long failureTimeMs = request.getLoop().getClock().getMonotonicMs()
+                + session.getLimits().failureDelayMs();
+        runEvaluation(session.prepareStep(data.authBytes()), request, failureTimeMs);
+    }
+
+    private static void runEvaluation(Supplier<SaslStep> evaluation, InFlightRequest request, long failureTimeMs) {
+        ClientSession session = request.getConnection().getSession();
         boolean isRaw = session.expectsRawToken();
         EventLoop loop = request.getLoop();
-        // Counting from the arrival hides how long the evaluation took.
-        long failureTimeMs =
-                loop.getClock().getMonotonicMs() + session.getLimits().failureDelayMs();
         Consumer<SaslStep> respond = step -> {
             switch (session.completeStep(step)) {
                 case SaslStep.Challenge challenge -> sendToken(request, challenge.token(), isRaw);
                 case SaslStep.Success success -> sendToken(request, success.token(), isRaw);
+                case SaslStep.Deferral deferral -> {
+                    var _ = deferral.event()
+                            .thenRunAsync(() -> runEvaluation(evaluation, request, failureTimeMs), loop);
+                }
+                case SaslStep.Unavailability unavailability -> request.closeConnection(unavailability.reason());
                 case SaslStep.Failure failure ->
                     loop.scheduleMs(
                             Math.max(failureTimeMs - loop.getClock().getMonotonicMs(), 0),
                             () -> sendFailure(request, failure, isRaw));
             }
         };
-        Supplier<SaslStep> evaluation = session.prepareStep(data.authBytes());
         ClientConnection connection = request.getConnection();
         connection
                 .getWorkers()
@@ -104,8 +110,7 @@ public final class SaslApis implements ApiFamily {
             request.sendResponse(new SaslAuthenticateResponseData()
                     .setErrorMessage(null)
                     .setAuthBytes(token)
-                    .setSessionLifetimeMs(
-                            request.getConnection().getSession().getLimits().sessionLifetimeMs()));
+                    .setSessionLifetimeMs(request.getConnection().getSession().getLifetimeMs()));
         }
     }
 
@@ -119,7 +124,11 @@ public final class SaslApis implements ApiFamily {
         if (isRaw) {
             request.closeConnection(reason);
         } else {
-            request.sendLastResponse(createFailure(Errors.SASL_AUTHENTICATION_FAILED, FAILURE_MESSAGE), reason);
+            request.sendLastResponse(
+                    createFailure(
+                            Errors.SASL_AUTHENTICATION_FAILED,
+                            request.getConnection().getSession().getFailureMessage()),
+                    reason);
         }
     }
 

@@ -22,7 +22,8 @@ public record ClientSecurity(
         Supplier<ClusterImage> images,
         RandomGenerator nonceRandom,
         ByteQuotas quotas,
-        ParameterForms parameterForms) {
+        ParameterForms parameterForms,
+        TokenIssuers issuers) {
     public static final String ANONYMOUS = Caller.ANONYMOUS_PRINCIPAL;
 
     /** The channel's TLS handshake, if any, is complete. Returns null if its certificate maps to no principal. */
@@ -31,7 +32,7 @@ public record ClientSecurity(
                 config.listeners().getOrDefault(listenerName, SecurityConfig.Listener.ANONYMOUS);
         String host =
                 channel.remoteAddress() instanceof InetSocketAddress address ? formatHost(address.getAddress()) : "";
-        ClientSession session = new ClientSession(this, listener.saslMechanisms(), host, clock);
+        ClientSession session = new ClientSession(this, listener, host, clock);
         if (listener.saslMechanisms().isEmpty()) {
             PrincipalMapper mapper = listener.principalMapper();
             String subject = TlsContext.findPeerSubject(channel);

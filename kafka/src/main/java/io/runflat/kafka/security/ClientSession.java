@@ -30,7 +30,7 @@ public final class ClientSession {
     private static final long NOT_MUTED = Long.MIN_VALUE;
 
     private final ClientSecurity security;
-    private final List<String> saslMechanisms;
+    private final SecurityConfig.Listener listener;
     private final String host;
     private final Clock clock;
     private final AtomicLong mutedUntilNanos = new AtomicLong(NOT_MUTED);
@@ -61,9 +61,9 @@ public final class ClientSession {
     /** When the deficit that the first Produce request found on its arrival is repaid. */
     private long firstProduceDueNanos = NOT_MUTED;
 
-    ClientSession(ClientSecurity security, List<String> saslMechanisms, String host, Clock clock) {
+    ClientSession(ClientSecurity security, SecurityConfig.Listener listener, String host, Clock clock) {
         this.security = security;
-        this.saslMechanisms = saslMechanisms;
+        this.listener = listener;
         this.host = host;
         this.clock = clock;
     }
@@ -77,17 +77,30 @@ public final class ClientSession {
     }
 
     public List<String> getSaslMechanisms() {
-        return saslMechanisms;
+        return listener.saslMechanisms();
     }
 
     public boolean hasExchange() {
         return exchange != null;
     }
 
-    /** Returns whether {@code connections.max.reauth.ms} has passed since the last SASL login. */
+    /** Returns whether {@link #getLifetimeMs} has passed since the last SASL login. */
     public boolean hasExpired() {
         SessionExpiry current = expiry;
         return current != null && current.hasExpired();
+    }
+
+    /**
+     * Returns the lower of {@code connections.max.reauth.ms} and the last login's token lifetime, or 0 for no limit.
+     */
+    public long getLifetimeMs() {
+        SessionExpiry current = expiry;
+        return current == null ? 0 : current.getLifetimeMs();
+    }
+
+    /** Only during an exchange. */
+    public String getFailureMessage() {
+        return Objects.requireNonNull(exchange).getFailureMessage();
     }
 
     /** Returns whether the credential of the last SASL login was deleted. */
@@ -104,6 +117,10 @@ public final class ClientSession {
     /** {@code mechanismName} is one of {@link #getSaslMechanisms}. */
     public void startExchange(String mechanismName, boolean hasRawTokens) {
         usesRawTokens = hasRawTokens;
+        if (mechanismName.equals(SecurityConfig.OAUTHBEARER)) {
+            exchange = security.issuers().createExchange(Objects.requireNonNull(listener.oauth()), clock);
+            return;
+        }
         exchange = Arrays.stream(ScramMechanism.values())
                 .filter(mechanism -> mechanism.getSaslName().equals(mechanismName))
                 .<SaslExchange>map(mechanism -> new ScramExchange(
@@ -133,14 +150,15 @@ public final class ClientSession {
 
     /** Requests in flight were authorized for the first principal, so a connection never changes it. */
     private SaslStep completeLogin(SaslStep.Success success) {
-        String newPrincipal = Acl.USER_PREFIX + success.getUser();
+        String newPrincipal = Acl.USER_PREFIX + success.user();
         if (principal != null && !principal.equals(newPrincipal)) {
             return new SaslStep.Failure("the connection of " + principal + " authenticated again as " + newPrincipal);
         }
         exchange = null;
         login = success.login();
-        long lifetimeMs = getLimits().sessionLifetimeMs();
-        expiry = lifetimeMs > 0 ? new SessionExpiry(lifetimeMs, clock) : null;
+        long maxLifetimeMs = getLimits().sessionLifetimeMs();
+        long lifetimeMs = Math.min(success.lifetimeMs(), maxLifetimeMs > 0 ? maxLifetimeMs : Long.MAX_VALUE);
+        expiry = lifetimeMs < Long.MAX_VALUE ? new SessionExpiry(lifetimeMs, clock) : null;
         setPrincipal(newPrincipal);
         return success;
     }

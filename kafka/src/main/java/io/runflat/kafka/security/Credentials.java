@@ -38,10 +38,12 @@ record Credentials(ClusterImage image, SecurityConfig.@Nullable BootstrapUser bo
         ScramCredential stored = findStoredCredential(user, mechanism);
         return new SaslStep.Success(
                 token,
+                user,
                 new Login(
                         new ScramCredential.Key(user, mechanism),
                         stored == null,
-                        stored == null ? null : stored.creationVersion()));
+                        stored == null ? null : stored.creationVersion()),
+                Long.MAX_VALUE);
     }
 
     /**

@@ -22,16 +22,20 @@ public record SecurityConfig(
         @Nullable BootstrapUser bootstrapUser,
         Limits limits) {
     public static final String PLAIN = "PLAIN";
+    public static final String OAUTHBEARER = "OAUTHBEARER";
     public static final SecurityConfig DISABLED =
             new SecurityConfig(Map.of(), false, Set.of(), false, null, Limits.DEFAULTS);
 
     /**
      * @param saslMechanisms empty if the listener does not use SASL
      * @param principalMapper null if a client's certificate is not its identity
+     * @param oauth null unless the mechanisms include {@link #OAUTHBEARER}
      */
     public record Listener(
-            List<String> saslMechanisms, @Nullable PrincipalMapper principalMapper) {
-        static final Listener ANONYMOUS = new Listener(List.of(), null);
+            List<String> saslMechanisms,
+            @Nullable PrincipalMapper principalMapper,
+            @Nullable OAuthConfig oauth) {
+        static final Listener ANONYMOUS = new Listener(List.of(), null, null);
 
         public boolean isAuthenticating() {
             return !saslMechanisms.isEmpty() || principalMapper != null;

@@ -4,8 +4,9 @@ import io.runflat.common.Clock;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The end of a SASL session under {@code connections.max.reauth.ms}. A muted connection is not read, so the requests
- * that its client sent in time, and the renewal behind them, are dispatched late. Thread-safe.
+ * The end of a SASL session under {@code connections.max.reauth.ms} or its token's expiration. A muted connection is
+ * not read, so the requests that its client sent in time, and the renewal behind them, are dispatched late.
+ * Thread-safe.
  */
 final class SessionExpiry {
     /** The time for dispatching the waiting requests after a mute. */
@@ -15,14 +16,20 @@ final class SessionExpiry {
     private static final long MAX_LATE_BYTES = 32 << 20;
 
     private final Clock clock;
+    private final long lifetimeMs;
     private final long endTimeMs;
     private volatile long extendedEndTimeMs;
     private long lateBytes;
 
     SessionExpiry(long lifetimeMs, Clock clock) {
         this.clock = clock;
+        this.lifetimeMs = lifetimeMs;
         this.endTimeMs = clock.getMonotonicMs() + Math.min(lifetimeMs, Long.MAX_VALUE / 2);
         this.extendedEndTimeMs = endTimeMs;
+    }
+
+    long getLifetimeMs() {
+        return lifetimeMs;
     }
 
     boolean hasExpired() {

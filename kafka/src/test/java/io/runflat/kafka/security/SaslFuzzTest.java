@@ -53,7 +53,7 @@ class SaslFuzzTest extends FuzzTest {
             String token = new String(message.payload(), UTF_8);
             SaslStep step = exchange.evaluateToken(token, CREDENTIALS);
             if (step instanceof SaslStep.Success success) {
-                assertThat(success.getUser()).isEqualTo("admin");
+                assertThat(success.user()).isEqualTo("admin");
                 assertThat(token).endsWith("\0" + PASSWORD);
             }
             if (!(step instanceof SaslStep.Challenge)) {

@@ -57,6 +57,15 @@ public final class NodeSecurity {
         if (tlsContexts.containsKey(listeners.internalName())) {
             checkOwnPrincipal();
         }
+        clientConfig.listeners().forEach((name, policy) -> {
+            if (policy.oauth() != null) {
+                boolean exposesTokens = !getProtocol(name).usesTls()
+                        && !Listeners.isLoopbackHost(
+                                Objects.requireNonNull(listeners.bound().get(name))
+                                        .host());
+                OAuthListeners.checkListener(name, policy.oauth(), exposesTokens, warningHandler);
+            }
+        });
         reportExposure(role, warningHandler);
     }
 
@@ -205,14 +214,17 @@ public final class NodeSecurity {
         SecurityProtocol protocol = getProtocol(name);
         if (!protocol.usesSasl()) {
             boolean usesCertificates = protocol.usesTls() && getClientAuth(name) != ClientAuth.NONE;
-            return new SecurityConfig.Listener(List.of(), usesCertificates ? getPrincipalMapper(name) : null);
+            return new SecurityConfig.Listener(List.of(), usesCertificates ? getPrincipalMapper(name) : null, null);
         }
         List<String> mechanisms = values.getListenerValue(name, SecuritySettings.SASL_MECHANISMS);
         if (!protocol.usesTls() && mechanisms.contains(SecurityConfig.PLAIN)) {
             throw new ConfigException("Invalid sasl.enabled.mechanisms for listener " + name
                     + ": PLAIN sends the password as it is, so it needs SASL_SSL");
         }
-        return new SecurityConfig.Listener(mechanisms, null);
+        return new SecurityConfig.Listener(
+                mechanisms,
+                null,
+                mechanisms.contains(SecurityConfig.OAUTHBEARER) ? OAuthListeners.createConfig(values, name) : null);
     }
 
     /** Nodes present certificates on a listener that they share with clients, even if the clients do not. */

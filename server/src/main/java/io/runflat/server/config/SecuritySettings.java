@@ -12,6 +12,7 @@ import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.ScramMechanism;
 import java.net.InetAddress;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -26,12 +27,18 @@ import org.jspecify.annotations.Nullable;
 final class SecuritySettings {
     static final String LISTENER_PREFIX = "listener.name.";
 
+    static final String OAUTH_PREFIX = "sasl.oauthbearer.";
+
     private static final List<Setting<?>> SETTINGS = new ArrayList<>();
     private static final SecurityConfig.Limits LIMITS = SecurityConfig.Limits.DEFAULTS;
     private static final ValueFormat<String> STORE_TYPE = createChoice(List.of("PEM", "PKCS12", "JKS"), "");
     private static final ValueFormat<String> PROTOCOL_VERSION = createChoice(List.of("TLSv1.3", "TLSv1.2"), "");
     private static final ValueFormat<String> MECHANISM = createChoice(
-            List.of(ScramMechanism.SHA_256.getSaslName(), ScramMechanism.SHA_512.getSaslName(), SecurityConfig.PLAIN),
+            List.of(
+                    ScramMechanism.SHA_256.getSaslName(),
+                    ScramMechanism.SHA_512.getSaslName(),
+                    SecurityConfig.PLAIN,
+                    SecurityConfig.OAUTHBEARER),
             "other mechanisms are not supported");
 
     static {
@@ -127,6 +134,34 @@ final class SecuritySettings {
             ValueFormat.createList(MECHANISM.description(), MECHANISM.parser(), name -> name),
             "SCRAM-SHA-256,SCRAM-SHA-512",
             "The mechanisms of SASL listeners. `PLAIN` needs `SASL_SSL`.");
+    static final Setting<URI> JWKS_URL = define(
+            OAUTH_PREFIX + "jwks.endpoint.url",
+            BROKER,
+            new ValueFormat<>("an https://, http:// or file:/// URL", SecuritySettings::parseKeysUrl),
+            null,
+            "The issuer's JWK set. Required for [`OAUTHBEARER`](../operations/security.md#oauth), like the next two.");
+    static final Setting<String> EXPECTED_ISSUER =
+            define(OAUTH_PREFIX + "expected.issuer", BROKER, ValueFormat.TEXT, null, "The value of a token's `iss`.");
+    static final Setting<List<String>> EXPECTED_AUDIENCE = define(
+            OAUTH_PREFIX + "expected.audience",
+            BROKER,
+            ValueFormat.createList("audiences", ValueFormat.TEXT.parser(), name -> name),
+            null,
+            "A token's `aud` must have one of these.");
+    static final Setting<Integer> JWKS_REFRESH_MS = define(
+            OAUTH_PREFIX + "jwks.endpoint.refresh.ms",
+            BROKER,
+            createIntRange(1_000, MAX_VALUE),
+            3_600_000,
+            "How often the keys are loaded.");
+    static final Setting<Integer> CLOCK_SKEW_SECONDS = define(
+            OAUTH_PREFIX + "clock.skew.seconds",
+            BROKER,
+            createIntRange(0, 86_400),
+            30,
+            "The tolerance for `exp` and `nbf`.");
+    static final Setting<String> SUBJECT_CLAIM =
+            define(OAUTH_PREFIX + "sub.claim.name", BROKER, ValueFormat.TEXT, "sub", "The claim with the user name.");
     static final Setting<String> BOOTSTRAP_USER = define(
             "sasl.bootstrap.user",
             BROKER,
@@ -195,7 +230,22 @@ final class SecuritySettings {
     /** Returns whether {@code listener.name.<listener>.<name>} overrides {@code setting} for one listener. */
     static boolean isPerListener(Setting<?> setting) {
         return setting.equals(SASL_MECHANISMS)
+                || setting.name().startsWith(OAUTH_PREFIX)
                 || (setting.name().startsWith("ssl.") && !setting.equals(RELOAD_INTERVAL_MS));
+    }
+
+    private static URI parseKeysUrl(String text) {
+        URI url = URI.create(text);
+        boolean isValid = switch (String.valueOf(url.getScheme())) {
+            case "https", "http" -> url.getHost() != null && url.getUserInfo() == null;
+            // With a host, the JDK would use FTP.
+            case "file" -> url.getAuthority() == null && url.getPath() != null;
+            default -> false;
+        };
+        if (!isValid) {
+            throw new IllegalArgumentException();
+        }
+        return url;
     }
 
     private static Set<String> parsePrincipals(String text) {

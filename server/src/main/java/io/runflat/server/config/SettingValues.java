@@ -18,8 +18,9 @@ import java.util.regex.Pattern;
 
 /** The entries of one properties file, each valid on its own, and the defaults of the other settings. */
 final class SettingValues {
-    private static final Pattern OVERRIDE_KEY =
-            Pattern.compile(Pattern.quote(SecuritySettings.LISTENER_PREFIX) + "([\\w-]+)\\.(.+)");
+    /** Kafka also takes the mechanism's name before a SASL setting. */
+    private static final Pattern OVERRIDE_KEY = Pattern.compile(Pattern.quote(SecuritySettings.LISTENER_PREFIX)
+            + "([\\w-]+)\\.(?:oauthbearer\\.(?=sasl\\.oauthbearer\\.))?(.+)");
 
     /** A variable with quotes around it or a comment after it, which would become part of a secret. */
     private static final Pattern QUOTED_VARIABLE = Pattern.compile("[\"'\\p{Pi}]\\$\\{.*|.*}\\s+#.*");
@@ -121,6 +122,15 @@ final class SettingValues {
                 .orElseGet(() -> getValue(setting));
     }
 
+    /** Like {@link #getListenerValue}, for a setting without a default that {@code reason} makes necessary. */
+    <T> T requireListenerValue(String listenerName, Setting<T> setting, String reason) {
+        return findListenerText(listenerName, setting.name())
+                .filter(text -> !text.isEmpty())
+                .map(setting::parseValue)
+                .orElseThrow(() -> new ConfigException(
+                        "Missing " + setting.name() + " for listener " + listenerName + ": " + reason));
+    }
+
     /** Sets a value that the file gave in another unit. */
     void setIfAbsent(String name, long value) {
         explicitValues.putIfAbsent(name, Long.toString(value));
@@ -167,8 +177,13 @@ final class SettingValues {
         String name = override.matches() ? override.group(2) : key;
         Setting<?> setting = Settings.findSetting(name);
         if (setting == null || (override.matches() && !SecuritySettings.isPerListener(setting))) {
-            // Kafka has many overrides that mean nothing here, but a misspelled TLS override must not be ignored.
-            UnknownSettings.checkKey(setting == null && name.startsWith("ssl.") ? name : key, warningHandler);
+            // Kafka has many overrides that mean nothing here, but a misspelled TLS or OAuth override must not be
+            // ignored.
+            UnknownSettings.checkKey(
+                    setting == null && (name.startsWith("ssl.") || name.startsWith(SecuritySettings.OAUTH_PREFIX))
+                            ? name
+                            : key,
+                    warningHandler);
             return;
         }
         if (!setting.isSecret() && MisplacedSecrets.containsSecret(text)) {

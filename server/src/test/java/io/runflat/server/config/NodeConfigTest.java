@@ -168,6 +168,28 @@ class NodeConfigTest {
                 .hasMessageContaining(expectedMessage);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "sasl.oauthbearer.jwks.endpoint.url= | Missing sasl.oauthbearer.jwks.endpoint.url for listener C",
+                "sasl.oauthbearer.expected.issuer= | Missing sasl.oauthbearer.expected.issuer",
+                "listener.name.c.sasl.oauthbearer.expected.audience= | Missing sasl.oauthbearer.expected.audience",
+                "sasl.oauthbearer.jwks.endpoint.url=keys.json | expected an https://",
+                "sasl.oauthbearer.jwks.endpoint.url=file://etc/keys.json | expected an https://",
+                "sasl.oauthbearer.jwks.endpoint.url=file:///no/keys.json | Invalid sasl.oauthbearer.jwks.endpoint.url for listener C",
+                "listener.name.c.oauthbearer.sasl.oauthbearer.sub.claim.nam=a | did you mean sasl.oauthbearer.sub.claim.name"
+            })
+    void rejectsAnIncompleteOAuthListener(String overrides, String expectedMessage) {
+        String listener = "listeners=C://:9092,I://:9094;inter.broker.listener.name=I;"
+                + "listener.security.protocol.map=C:SASL_PLAINTEXT,I:PLAINTEXT,CONTROLLER:PLAINTEXT;sasl.enabled.mechanisms=OAUTHBEARER;"
+                + "sasl.oauthbearer.jwks.endpoint.url=http://127.0.0.1:9/keys;sasl.oauthbearer.expected.issuer=a;"
+                + "sasl.oauthbearer.expected.audience=b;";
+        parseConfig(listener);
+
+        assertThatThrownBy(() -> parseConfig(listener + overrides)).hasMessageContaining(expectedMessage);
+    }
+
     @Test
     void reportsAllProblemsAtOnce() {
         assertThatThrownBy(() ->
