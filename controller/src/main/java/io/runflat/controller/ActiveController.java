@@ -414,7 +414,7 @@ final class ActiveController {
     }
 
     private Supplier<Outcome.@Nullable Response> deleteTopics(DeleteTopicsRequest request) {
-        Supplier<Outcome.@Nullable Response> response = topics.deleteTopics(request);
+        Supplier<Outcome.@Nullable Response> response = topics.deleteTopics(request, config.isTopicDeletionEnabled());
         brokers.requireWrittenVersionForUnfencing();
         return response;
     }

@@ -20,6 +20,7 @@ import java.util.SortedMap;
  * @param heapBytes the maximum heap, which limits the metadata
  * @param acceptedLossVersion the highest metadata version whose loss the operator accepts, or 0
  * @param acceptedLossBrokerIds the brokers that may hold a log after that loss
+ * @param isTopicDeletionEnabled {@code delete.topic.enable}
  */
 public record ControllerConfig(
         int nodeId,
@@ -35,7 +36,8 @@ public record ControllerConfig(
         BalancerConfig balancer,
         long heapBytes,
         long acceptedLossVersion,
-        List<Integer> acceptedLossBrokerIds) {
+        List<Integer> acceptedLossBrokerIds,
+        boolean isTopicDeletionEnabled) {
     public static final long DEFAULT_SESSION_TIMEOUT_MS = 1_500;
     public static final long UNLIMITED_RECOVERY_WAIT_MS = -1;
     public static final long DEFAULT_RECOVERY_WAIT_MS = UNLIMITED_RECOVERY_WAIT_MS;
@@ -69,26 +71,32 @@ public record ControllerConfig(
                 BalancerConfig.DEFAULT,
                 DEFAULT_HEAP_BYTES,
                 /* acceptedLossVersion= */ 0,
-                /* acceptedLossBrokerIds= */ List.of());
+                /* acceptedLossBrokerIds= */ List.of(),
+                /* isTopicDeletionEnabled= */ true);
     }
 
     public ControllerConfig withHeapBytes(long newHeapBytes) {
-        return createCopy(balancer, newHeapBytes, acceptedLossVersion, acceptedLossBrokerIds);
+        return createCopy(balancer, newHeapBytes, acceptedLossVersion, acceptedLossBrokerIds, isTopicDeletionEnabled);
     }
 
     public ControllerConfig withAcceptedLoss(long version, List<Integer> brokerIds) {
-        return createCopy(balancer, heapBytes, version, brokerIds);
+        return createCopy(balancer, heapBytes, version, brokerIds, isTopicDeletionEnabled);
     }
 
     public ControllerConfig withBalancer(BalancerConfig newBalancer) {
-        return createCopy(newBalancer, heapBytes, acceptedLossVersion, acceptedLossBrokerIds);
+        return createCopy(newBalancer, heapBytes, acceptedLossVersion, acceptedLossBrokerIds, isTopicDeletionEnabled);
+    }
+
+    public ControllerConfig withTopicDeletion(boolean isEnabled) {
+        return createCopy(balancer, heapBytes, acceptedLossVersion, acceptedLossBrokerIds, isEnabled);
     }
 
     private ControllerConfig createCopy(
             BalancerConfig newBalancer,
             long newHeapBytes,
             long newAcceptedLossVersion,
-            List<Integer> newAcceptedLossBrokerIds) {
+            List<Integer> newAcceptedLossBrokerIds,
+            boolean newIsTopicDeletionEnabled) {
         return new ControllerConfig(
                 nodeId,
                 clusterId,
@@ -103,6 +111,7 @@ public record ControllerConfig(
                 newBalancer,
                 newHeapBytes,
                 newAcceptedLossVersion,
-                newAcceptedLossBrokerIds);
+                newAcceptedLossBrokerIds,
+                newIsTopicDeletionEnabled);
     }
 }

@@ -59,6 +59,7 @@ final class TestCluster {
     final Map<Integer, SimulatedProcess> controllerProcesses = new TreeMap<>();
     final List<String> controllerErrors = new ArrayList<>();
     BalancerConfig balancerConfig = BalancerConfig.DEFAULT;
+    boolean isTopicDeletionEnabled = true;
     Long brokerHeapBytes;
     String bootstrapUser;
     long sessionTimeoutMs = ControllerConfig.DEFAULT_SESSION_TIMEOUT_MS;
@@ -125,6 +126,7 @@ final class TestCluster {
                                     /* autoLeaderRebalance= */ true,
                                     substituteConfig)
                             .withAcceptedLoss(acceptedLossVersion, acceptedLossBrokerIds)
+                            .withTopicDeletion(isTopicDeletionEnabled)
                             .withBalancer(balancerConfig),
                     loop,
                     loop,

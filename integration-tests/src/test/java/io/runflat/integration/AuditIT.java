@@ -32,6 +32,7 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.resource.PatternType;
@@ -93,6 +94,20 @@ class AuditIT {
         assertThat(change.get("address"))
                 .isEqualTo(waitForEvent("'IncrementalAlterConfigs'", "'orders'").get("address"));
         assertThat(findEvents("'change'", "'orders")).hasSize(4);
+    }
+
+    @Test
+    void protectedTopicIsDeletedOnlyAfterItsProtection() throws Exception {
+        NewTopic topic = new NewTopic("ledger", 1, (short) 2).configs(Map.of("deletion.protection.enable", "true"));
+        admin.createTopics(List.of(topic)).all().get();
+        assertThatThrownBy(() -> admin.deleteTopics(List.of("ledger")).all().get())
+                .hasCauseInstanceOf(PolicyViolationException.class)
+                .hasMessageContaining("deletion.protection.enable=true");
+        setTopicSetting("ledger", "deletion.protection.enable", "false");
+        admin.deleteTopics(List.of("ledger")).all().get();
+
+        waitForEvent("'DeleteTopics'", "'failure'", "'ledger'", "'POLICY_VIOLATION'");
+        waitForEvent("'ledger'", "'old':{'deletion.protection.enable':'true'}");
     }
 
     @Test

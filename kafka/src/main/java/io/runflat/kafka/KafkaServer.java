@@ -148,7 +148,7 @@ public final class KafkaServer implements AutoCloseable {
                 new EpochEndApi(shards),
                 new ProducerStateApis(shards),
                 new DeleteRecordsApi(shards, adminChannel),
-                new TopicApis(config.topicDefaults(), shards, adminChannel),
+                new TopicApis(config, shards, adminChannel),
                 new DescribeConfigsApi(config, shards, loggers),
                 new AlterConfigsApis(shards, adminChannel, loggers),
                 new ReplicaAdminApis(shards, adminChannel),

@@ -67,5 +67,8 @@ public final class ClusterVersion {
     /** The metadata may hold a {@link MetadataRecord.VoterSet}, which replaces the configured voters. */
     public static final int VOTER_CHANGES = 4;
 
+    /** Adds the topic setting {@code deletion.protection.enable}, and the error of {@code delete.topic.enable}. */
+    public static final int DELETION_PROTECTION = 4;
+
     private ClusterVersion() {}
 }

@@ -43,6 +43,13 @@ public enum TopicSetting {
             "86400000",
             requireRange(0, Long.MAX_VALUE),
             "How long a tombstone stays after every replica has removed the older records of its key."),
+    DELETION_PROTECTION_ENABLE(
+            "deletion.protection.enable",
+            null,
+            Type.BOOLEAN,
+            "false",
+            requireChoice("not a boolean", "true", "false"),
+            "Whether the controller refuses to delete the topic. Retention and DeleteRecords still apply."),
     FILE_DELETE_DELAY_MS(
             "file.delete.delay.ms",
             null,

@@ -69,6 +69,9 @@ public enum ControllerError {
     /** A directory of the registering broker belongs to another registered broker. */
     @WireTag(28)
     DIRECTORY_OF_OTHER_BROKER,
+    /** Only from cluster version 4, because a broker of release 0.3.0 cannot decode it. */
+    @WireTag(73)
+    TOPIC_DELETION_DISABLED,
     /** A newer request has changed one of the resources. Nothing changed. Only for a request that states its age. */
     @WireTag(29)
     SUPERSEDED,

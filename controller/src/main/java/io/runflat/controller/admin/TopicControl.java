@@ -214,14 +214,15 @@ public final class TopicControl {
      * The result is null until no broker can serve a deleted topic, or an ISR that may serve it is unreachable. A
      * repeated deletion waits for the first one.
      */
-    public Supplier<Outcome.@Nullable Response> deleteTopics(DeleteTopicsRequest request) {
+    public Supplier<Outcome.@Nullable Response> deleteTopics(DeleteTopicsRequest request, boolean isDeletionEnabled) {
         List<TopicId> topicIds = request.topicIds();
         Map<TopicId, String> deletedNames = new HashMap<>();
         List<Outcome> outcomes = RejectionException.collectOutcomes(
                         topicIds,
                         id -> deletedNames.put(
                                 id,
-                                Objects.requireNonNullElseGet(tombstones.findReservedName(id), () -> deleteTopic(id))))
+                                Objects.requireNonNullElseGet(
+                                        tombstones.findReservedName(id), () -> deleteTopic(id, isDeletionEnabled))))
                 .outcomes();
         return () -> deletedNames.values().stream().anyMatch(tombstones::isReleaseExpected)
                 ? null
@@ -237,9 +238,9 @@ public final class TopicControl {
      * Returns the name. Clients track leader epochs by topic name and ignore lower ones, so a successor must start
      * above this topic.
      */
-    private String deleteTopic(TopicId topicId) {
+    private String deleteTopic(TopicId topicId, boolean isDeletionEnabled) {
         TopicState topic = EpochChecks.requireTopic(state, topicId);
-        TopicValidation.checkNotInternal(topic, "delete");
+        TopicValidation.checkDeletion(state, topic, isDeletionEnabled);
         int initialLeaderEpoch = state.getInitialLeaderEpoch();
         for (PartitionInfo partition : topic.getPartitions()) {
             initialLeaderEpoch = Math.max(initialLeaderEpoch, partition.leaderEpoch() + 1);

@@ -55,6 +55,8 @@ public final class TopicValidation {
     public static TopicConfig parseConfig(
             MetadataState state, Map<String, String> overrides, Map<String, String> brokerDefaults) {
         checkClusterVersion(state, overrides, TopicSetting.COMMIT_RULE, ClusterVersion.QUORUM_COMMIT);
+        checkClusterVersion(
+                state, overrides, TopicSetting.DELETION_PROTECTION_ENABLE, ClusterVersion.DELETION_PROTECTION);
         checkClusterVersion(state, overrides, TopicSetting.LOCAL_RETENTION_BYTES, ClusterVersion.TIERED_STORAGE);
         checkClusterVersion(state, overrides, TopicSetting.LOCAL_RETENTION_MS, ClusterVersion.TIERED_STORAGE);
         try {
@@ -71,6 +73,22 @@ public final class TopicValidation {
                     ControllerError.INVALID_CONFIG,
                     setting.getName() + " needs cluster version " + minVersion + ", but the version is "
                             + state.getClusterVersion() + "; upgrade every node first");
+        }
+    }
+
+    public static void checkDeletion(MetadataState state, TopicState topic, boolean isDeletionEnabled) {
+        checkNotInternal(topic, "delete");
+        if (!isDeletionEnabled) {
+            throw new RejectionException(
+                    state.getClusterVersion() >= ClusterVersion.DELETION_PROTECTION
+                            ? ControllerError.TOPIC_DELETION_DISABLED
+                            : ControllerError.POLICY_VIOLATION,
+                    "Cannot delete topic " + topic.getName() + ": the active controller has delete.topic.enable=false");
+        }
+        if (Boolean.parseBoolean(topic.getConfig().getValue(TopicSetting.DELETION_PROTECTION_ENABLE))) {
+            throw new RejectionException(
+                    ControllerError.POLICY_VIOLATION,
+                    "Cannot delete topic " + topic.getName() + ": it has deletion.protection.enable=true");
         }
     }
 

@@ -10,6 +10,7 @@ import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.ClusterImage;
@@ -53,11 +54,13 @@ public final class TopicApis implements ApiFamily {
     private static final int MAX_IMAGE_POLL_COUNT = 400;
 
     private final TopicDefaults defaults;
+    private final boolean isDeletionEnabled;
     private final Shards shards;
     private final ControllerChannel controller;
 
-    public TopicApis(TopicDefaults defaults, Shards shards, ControllerChannel controller) {
-        this.defaults = defaults;
+    public TopicApis(KafkaServerConfig config, Shards shards, ControllerChannel controller) {
+        this.defaults = config.topicDefaults();
+        this.isDeletionEnabled = config.isTopicDeletionEnabled();
         this.shards = shards;
         this.controller = controller;
     }
@@ -151,6 +154,10 @@ public final class TopicApis implements ApiFamily {
                 errors.setError(reference.getMissingError(null), null);
             } else if (topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
                 errors.setInternalTopic();
+            } else if (!isDeletionEnabled) {
+                errors.setError(
+                        Errors.TOPIC_DELETION_DISABLED,
+                        "Cannot delete topic " + topic.name() + ": this broker has delete.topic.enable=false");
             } else {
                 result.setName(topic.name()).setTopicId(TopicReference.convertToUuid(topic.id()));
                 batch.addElement(topic.id(), topic.partitions().size(), outcome -> {

@@ -27,6 +27,12 @@ public record KafkaServerConfig(
         SortedMap<String, BrokerSetting> brokerSettings,
         SecurityConfig security) {
 
+    /** The controller has its own setting of this name. */
+    public boolean isTopicDeletionEnabled() {
+        BrokerSetting setting = brokerSettings.get("delete.topic.enable");
+        return setting == null || !"false".equalsIgnoreCase(setting.value());
+    }
+
     /** {@code value} is null for a secret. */
     public record BrokerSetting(@Nullable String value, boolean isDefault) {}
 }

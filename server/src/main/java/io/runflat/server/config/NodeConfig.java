@@ -139,6 +139,7 @@ public final class NodeConfig {
                         values.getValue(Settings.BALANCER_MODE),
                         values.getValue(Settings.BALANCER_INTERVAL_MS),
                         BalancerConfig.DEFAULT.minBrokerLoad()))
+                .withTopicDeletion(values.getValue(Settings.DELETE_TOPIC_ENABLE))
                 .withAcceptedLoss(
                         values.getValue(Settings.ACCEPTED_METADATA_LOSS_VERSION),
                         values.findValue(Settings.ACCEPTED_METADATA_LOSS_BROKER_IDS)

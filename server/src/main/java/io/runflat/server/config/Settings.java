@@ -343,6 +343,12 @@ final class Settings {
             createIntRange(2, 1_000),
             ControllerConfig.DEFAULT_PLACEMENT_WIDTH,
             "The number of replication peers per broker at which placement aims.");
+    static final Setting<Boolean> DELETE_TOPIC_ENABLE = define(
+            "delete.topic.enable",
+            null,
+            ValueFormat.BOOLEAN,
+            true,
+            "With `false`, the node refuses to delete topics. Set it on every controller to cover all brokers.");
     static final Setting<Boolean> AUTO_LEADER_REBALANCE_ENABLE = define(
             "auto.leader.rebalance.enable",
             CONTROLLER,
@@ -404,12 +410,6 @@ final class Settings {
                     setting.getDefaultValue(),
                     "The default of the topic setting `" + setting.getName() + "`. " + setting.getDocumentation());
         }
-        define(
-                "delete.topic.enable",
-                null,
-                createChoice(List.of(true), "topic deletion cannot be disabled"),
-                true,
-                "Topic deletion cannot be disabled.");
         RemoteStoreSettings.getAllSettings().forEach(Settings::addSetting);
         SecuritySettings.getAllSettings().forEach(Settings::addSetting);
     }

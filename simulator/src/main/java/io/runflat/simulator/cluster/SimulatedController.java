@@ -34,7 +34,8 @@ public final class SimulatedController extends SimulatedMachine {
                 cluster.getConfig().scenario() == Scenario.BALANCING ? EAGER_BALANCER : BalancerConfig.DEFAULT,
                 ControllerConfig.DEFAULT_HEAP_BYTES,
                 cluster.getAcceptedLossVersion(),
-                cluster.getBrokers().stream().map(SimulatedBroker::getNodeId).toList());
+                cluster.getBrokers().stream().map(SimulatedBroker::getNodeId).toList(),
+ /* isTopicDeletionEnabled= */ true);
         EventLoop loop = createLoop("main");
         new ControllerNode(
                         config,
