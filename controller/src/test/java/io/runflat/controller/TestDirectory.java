@@ -6,6 +6,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.storage.BackgroundLimit;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.LogStore;
+import io.runflat.storage.VolumeSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -141,6 +142,11 @@ final class TestDirectory implements DataDirectory {
     @Override
     public List<PartitionId> getDamagedPartitions() {
         return damagedPartitions;
+    }
+
+    @Override
+    public VolumeSpace getVolumeSpace() {
+        return VolumeSpace.UNKNOWN;
     }
 
     @Override

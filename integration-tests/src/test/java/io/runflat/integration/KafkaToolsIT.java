@@ -1,6 +1,7 @@
 package io.runflat.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
@@ -24,6 +25,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.errors.BrokerIdNotRegisteredException;
 import org.apache.kafka.tools.BrokerApiVersionsCommand;
 import org.apache.kafka.tools.ClusterTool;
 import org.apache.kafka.tools.ConfigCommand;
@@ -178,6 +180,17 @@ class KafkaToolsIT {
             assertThat(replica.get("partition").getAsString()).isEqualTo("sized-0");
             assertThat(replica.get("size").getAsLong()).isBetween(100L, 10_000L);
         });
+        long totalBytes = Files.getFileStore(directory).getTotalSpace();
+        assertThat(admin.describeLogDirs(List.of(1))
+                        .allDescriptions()
+                        .get()
+                        .get(1)
+                        .values())
+                .singleElement()
+                .satisfies(volume -> {
+                    assertThat(volume.totalBytes()).hasValue(totalBytes);
+                    assertThat(volume.usableBytes().orElseThrow()).isBetween(1L, totalBytes);
+                });
     }
 
     @Test
@@ -196,6 +209,14 @@ class KafkaToolsIT {
                 ClusterLayout.loadLayout(cluster.getDirectory()).orElseThrow().clusterId();
         assertThat(runTool(ClusterTool.class, "cluster-id")).contains(clusterId);
         assertThat(runTool(BrokerApiVersionsCommand.class, "")).contains("Fetch(1): 4 to 18");
+    }
+
+    @Test
+    void unregisterBrokerReportsTheRejectionsOfTheController() throws Exception {
+        createTopicWithTenRecords("assigned");
+        assertThatThrownBy(() -> admin.unregisterBroker(1).all().get()).hasMessageContaining("drain it first");
+        assertThatThrownBy(() -> admin.unregisterBroker(9).all().get())
+                .hasCauseInstanceOf(BrokerIdNotRegisteredException.class);
     }
 
     /** The records are one second apart from {@link #FIRST_TIMESTAMP_MS}, and broker 1 leads. */

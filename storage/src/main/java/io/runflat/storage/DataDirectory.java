@@ -64,6 +64,9 @@ public interface DataDirectory {
     /** The files in the quarantine that {@link #releaseQuarantinedFiles} has not released. */
     int getQuarantinedFileCount();
 
+    /** The result of the last space check, so it answers during a stall. */
+    VolumeSpace getVolumeSpace();
+
     /** The time since every shard has last completed a scrub pass, or since the directory was opened. */
     long getScrubAgeMs();
 

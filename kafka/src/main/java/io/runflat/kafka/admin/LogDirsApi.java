@@ -21,6 +21,7 @@ import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.PartitionLog;
+import io.runflat.storage.VolumeSpace;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -229,6 +230,7 @@ public final class LogDirsApi implements ApiFamily {
             topic.partitions().sort(Comparator.comparingInt(DescribeLogDirsPartition::partitionIndex));
             result.topics().add(topic);
         }
-        return result;
+        VolumeSpace space = report.directory().getVolumeSpace();
+        return result.setTotalBytes(space.totalBytes()).setUsableBytes(space.usableBytes());
     }
 }

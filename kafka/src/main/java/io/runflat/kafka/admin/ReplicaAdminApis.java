@@ -4,12 +4,14 @@ import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.AlterReassignmentsRequest;
 import io.runflat.control.protocol.ElectLeadersRequest;
 import io.runflat.control.protocol.Outcome;
+import io.runflat.control.protocol.UnregisterBrokerRequest;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.lifecycle.ControllerChannel;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
@@ -33,10 +35,12 @@ import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData.OngoingPartitionReassignment;
 import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData.OngoingTopicReassignment;
+import org.apache.kafka.common.message.UnregisterBrokerRequestData;
+import org.apache.kafka.common.message.UnregisterBrokerResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
-/** ElectLeaders, AlterPartitionReassignments and ListPartitionReassignments. */
+/** ElectLeaders, AlterPartitionReassignments, ListPartitionReassignments and UnregisterBroker. */
 public final class ReplicaAdminApis implements ApiFamily {
     private final Shards shards;
     private final ControllerChannel controller;
@@ -69,6 +73,25 @@ public final class ReplicaAdminApis implements ApiFamily {
                 ListPartitionReassignmentsRequestData.class,
                 AccessRule.requireClusterOperation(AclOperation.DESCRIBE),
                 this::listReassignments);
+        registry.registerApi(
+                ApiKeys.UNREGISTER_BROKER,
+                0,
+                0,
+                UnregisterBrokerRequestData.class,
+                AccessRule.requireClusterOperation(AclOperation.ALTER),
+                this::unregisterBroker);
+    }
+
+    /** The controller answers for an unknown broker too, because this broker's metadata may be outdated. */
+    private void unregisterBroker(UnregisterBrokerRequestData request, RequestContext context) {
+        UnregisterBrokerResponseData response = new UnregisterBrokerResponseData();
+        ErrorSink errors = (code, message) -> response.setErrorCode(code).setErrorMessage(message);
+        BrokerInfo broker = shards.getImage().brokers().get(request.brokerId());
+        var batch = new ControllerBatch<UnregisterBrokerRequest, Outcome>(controller, context);
+        batch.addElement(
+                new UnregisterBrokerRequest(request.brokerId(), broker == null ? -1 : broker.epoch()),
+                errors::setOutcome);
+        batch.sendRequest(List::getFirst, List::of, () -> context.sendResponse(response));
     }
 
     private void electLeaders(ElectLeadersRequestData request, RequestContext context) {

@@ -35,7 +35,7 @@ public final class SimulatedController extends SimulatedMachine {
                 ControllerConfig.DEFAULT_HEAP_BYTES,
                 cluster.getAcceptedLossVersion(),
                 cluster.getBrokers().stream().map(SimulatedBroker::getNodeId).toList(),
- /* isTopicDeletionEnabled= */ true);
+                /* isTopicDeletionEnabled= */ true);
         EventLoop loop = createLoop("main");
         new ControllerNode(
                         config,

@@ -9,6 +9,7 @@ import io.runflat.common.file.FileHandle;
 import io.runflat.storage.BackgroundLimit;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.LogStore;
+import io.runflat.storage.VolumeSpace;
 import io.runflat.storage.checkpoint.CheckpointSummary;
 import io.runflat.storage.checkpoint.Checkpointer;
 import io.runflat.storage.file.FormatVersion;
@@ -350,10 +351,13 @@ final class RecoveredDirectory implements DataDirectory {
                 + services.segmentFiles().getSharedFiles().getCopyReserveBytes();
         long usableBytes = context.fileSystem().getUsableBytes(context.path());
         context.status().recordSpaceCheck(usableBytes < requiredBytes);
-        if (context.status().needsUsageChecks()) {
-            context.status().recordUsage(usableBytes, context.fileSystem().getTotalBytes(context.path()));
-        }
+        context.status().recordUsage(usableBytes, context.fileSystem().getTotalBytes(context.path()));
         context.status().setSpareBytes(usableBytes - requiredBytes - reserveBytes);
+    }
+
+    @Override
+    public VolumeSpace getVolumeSpace() {
+        return context.status().getVolumeSpace();
     }
 
     @Override

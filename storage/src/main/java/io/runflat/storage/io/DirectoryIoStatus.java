@@ -2,6 +2,7 @@ package io.runflat.storage.io;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
+import io.runflat.storage.VolumeSpace;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,7 @@ public final class DirectoryIoStatus {
     private volatile boolean full;
     private final AtomicLong spareBytes = new AtomicLong(-1);
     private volatile boolean usageNeeded;
+    private volatile VolumeSpace volumeSpace = VolumeSpace.UNKNOWN;
     private volatile boolean mostlyUsed;
     private volatile boolean degraded;
     private volatile boolean closed;
@@ -110,12 +112,13 @@ public final class DirectoryIoStatus {
         usageNeeded = true;
     }
 
-    public boolean needsUsageChecks() {
-        return usageNeeded;
+    public VolumeSpace getVolumeSpace() {
+        return volumeSpace;
     }
 
     public void recordUsage(long usableBytes, long totalBytes) {
-        mostlyUsed = usableBytes < totalBytes / 5;
+        volumeSpace = new VolumeSpace(usableBytes, totalBytes);
+        mostlyUsed = usageNeeded && usableBytes < totalBytes / 5;
     }
 
     public void setDegraded(boolean value) {
