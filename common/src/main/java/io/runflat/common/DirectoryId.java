@@ -1,5 +1,6 @@
 package io.runflat.common;
 
+import org.jspecify.annotations.Nullable;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 
@@ -15,6 +16,17 @@ public record DirectoryId(long value) {
 
     public static DirectoryId generate(RandomGenerator random) {
         return new DirectoryId(random.nextLong(1, Long.MAX_VALUE));
+    }
+
+    // See PartitionId.equals.
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof DirectoryId id && value == id.value;
+    }
+
+    @Override
+    public int hashCode() {
+        return Long.hashCode(value);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.runflat.common;
 
+import org.jspecify.annotations.Nullable;
+
 public record PartitionId(TopicId topicId, int index) implements Comparable<PartitionId> {
     /**
      * Returns the shard that owns this partition on a broker with {@code shardCount} shards. Peers compute it for each
@@ -15,6 +17,17 @@ public record PartitionId(TopicId topicId, int index) implements Comparable<Part
     public int compareTo(PartitionId other) {
         int order = topicId.compareTo(other.topicId);
         return order != 0 ? order : Integer.compare(index, other.index);
+    }
+
+    // The generated equals and hashCode are method handles, which are slow until the optimizing compiler inlines them.
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof PartitionId id && index == id.index && topicId.equals(id.topicId);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * topicId.hashCode() + index;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.runflat.common;
 
+import org.jspecify.annotations.Nullable;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 
@@ -14,6 +15,17 @@ public record TopicId(long high, long low) implements Comparable<TopicId> {
     public int compareTo(TopicId other) {
         int order = Long.compare(high, other.high);
         return order != 0 ? order : Long.compare(low, other.low);
+    }
+
+    // See PartitionId.equals.
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof TopicId id && high == id.high && low == id.low;
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * Long.hashCode(high) + Long.hashCode(low);
     }
 
     @Override

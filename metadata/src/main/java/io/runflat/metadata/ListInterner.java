@@ -25,10 +25,20 @@ final class ListInterner {
         }
         int tableIndex = hash >>> (Integer.SIZE - INDEX_BITS);
         List<?> interned = LISTS[tableIndex];
-        if (interned == null || !interned.equals(list)) {
+        if (interned == null || !hasEqualElements(interned, list)) {
             interned = List.copyOf(list);
             LISTS[tableIndex] = interned;
         }
         return (List<T>) interned;
+    }
+
+    /** Unlike {@link List#equals}, it allocates no iterator. */
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean hasEqualElements(List<?> first, List<?> second) {
+        boolean isEqual = first.size() == second.size();
+        for (int index = 0; first != second && isEqual && index < first.size(); index++) {
+            isEqual = first.get(index).equals(second.get(index));
+        }
+        return isEqual;
     }
 }

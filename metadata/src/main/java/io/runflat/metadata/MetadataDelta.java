@@ -17,7 +17,7 @@ public record MetadataDelta(List<TopicInfo> removedTopics, List<TopicChange> cha
      */
     public record TopicChange(@Nullable TopicInfo previous, TopicInfo topic, List<Integer> partitionIndexes) {
         public boolean hasConfigChanged() {
-            return previous != null && !previous.config().equals(topic.config());
+            return previous != null && !hasEqualConfig(previous, topic);
         }
 
         public @Nullable PartitionInfo findPreviousPartition(int index) {
@@ -61,13 +61,20 @@ public record MetadataDelta(List<TopicInfo> removedTopics, List<TopicChange> cha
     }
 
     @SuppressWarnings("ReferenceEquality")
+    private static boolean hasEqualConfig(TopicInfo previous, TopicInfo topic) {
+        return previous.config() == topic.config() || previous.config().equals(topic.config());
+    }
+
+    @SuppressWarnings("ReferenceEquality")
     private static List<Integer> listChangedIndexes(@Nullable TopicInfo previous, TopicInfo topic) {
         List<PartitionInfo> comparable =
-                previous != null && previous.config().equals(topic.config()) ? previous.partitions() : List.of();
-        return IntStream.range(0, topic.partitions().size())
-                .filter(index -> index >= comparable.size()
-                        || comparable.get(index) != topic.partitions().get(index))
-                .boxed()
-                .toList();
+                previous != null && hasEqualConfig(previous, topic) ? previous.partitions() : List.of();
+        List<Integer> indexes = new ArrayList<>();
+        for (int index = 0; index < topic.partitions().size(); index++) {
+            if (index >= comparable.size() || comparable.get(index) != topic.partitions().get(index)) {
+                indexes.add(index);
+            }
+        }
+        return indexes;
     }
 }

@@ -1,5 +1,6 @@
 package io.runflat.metadata;
 
+import io.runflat.common.codec.EncodedBy;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.Endpoint;
 import io.runflat.common.PartitionId;
@@ -71,6 +72,7 @@ public sealed interface MetadataRecord {
 
     /** Replaces a partition, or adds the one with the next index. */
     @WireTag(4)
+    @EncodedBy(PartitionCodec.class)
     record Partition(PartitionId id, PartitionInfo info) implements MetadataRecord {}
 
     @WireTag(5)

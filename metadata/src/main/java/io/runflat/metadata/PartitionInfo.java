@@ -72,7 +72,7 @@ public record PartitionInfo(
         substitutes = internList(Objects.requireNonNullElse(substitutes, List.of()));
         incompleteReplicas = internList(Objects.requireNonNullElse(incompleteReplicas, List.of()));
         supersededReplicas = internList(Objects.requireNonNullElse(supersededReplicas, List.of()));
-        if (deletedPrefixes == null || deletedPrefixes.equals(DeletedPrefixes.EMPTY)) {
+        if (deletedPrefixes == null || (deletedPrefixes.positions().isEmpty() && deletedPrefixes.forks().isEmpty())) {
             deletedPrefixes = DeletedPrefixes.EMPTY;
         }
         commitRule = Objects.requireNonNullElse(commitRule, CommitRule.ALL_MEMBERS);
@@ -182,18 +182,22 @@ public record PartitionInfo(
 
     /** Returns the admitted replicas outside the ISR that may still hold one of the required copies of a record. */
     public List<Integer> getSupersedableReplicas() {
-        return isr.size() == replicas.size()
-                ? List.of()
-                : replicas.stream()
-                        .filter(id -> !isr.contains(id)
-                                && !getDirectoryId(id).equals(DirectoryId.NONE)
-                                && !supersededReplicas().contains(id))
-                        .toList();
+        if (isr.size() == replicas.size()) {
+            return List.of();
+        }
+        List<Integer> brokerIds = new ArrayList<>(1);
+        for (Integer brokerId : replicas) {
+            if (!isr.contains(brokerId) && !getDirectoryId(brokerId).equals(DirectoryId.NONE) && !supersededReplicas().contains(brokerId)) {
+                brokerIds.add(brokerId);
+            }
+        }
+        return brokerIds;
     }
 
     /** Returns the replicas on whose copies the committed records rely. */
     public List<Integer> getVoters() {
-        return Stream.concat(isr.stream(), getSupersedableReplicas().stream()).toList();
+        List<Integer> supersedableIds = getSupersedableReplicas();
+        return supersedableIds.isEmpty() ? isr : Stream.concat(isr.stream(), supersedableIds.stream()).toList();
     }
 
     /** Returns the lowest number of slots with which {@link CommitRule#QUORUM} may have committed a record. */
@@ -203,12 +207,13 @@ public record PartitionInfo(
 
     /** Returns whether {@code brokerIds} includes an ISR member, and a member of every quorum of the voters. */
     public boolean isElectionQuorum(List<Integer> brokerIds) {
-        long otherSlotCount = getVoters().stream()
-                .filter(brokerId -> !brokerIds.contains(brokerId))
-                .map(this::getSlot)
-                .distinct()
-                .count();
-        return !Collections.disjoint(brokerIds, isr) && otherSlotCount < getElectionQuorumSize();
+        List<Integer> otherSlots = new ArrayList<>();
+        for (Integer brokerId : getVoters()) {
+            if (!brokerIds.contains(brokerId) && !otherSlots.contains(getSlot(brokerId))) {
+                otherSlots.add(getSlot(brokerId));
+            }
+        }
+        return otherSlots.size() < getElectionQuorumSize() && !Collections.disjoint(brokerIds, isr);
     }
 
     /** Returns whether the replies of running ISR members may end the current election. */

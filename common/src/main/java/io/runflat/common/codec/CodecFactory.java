@@ -39,6 +39,13 @@ final class CodecFactory {
 
     private final Set<Class<?>> enclosingRecords = new HashSet<>();
 
+    private final boolean usesCustomCodecs;
+
+    /** See {@link EncodedBy}. */
+    CodecFactory(boolean usesCustomCodecs) {
+        this.usesCustomCodecs = usesCustomCodecs;
+    }
+
     private record FunctionCodec(BiConsumer<Object, Encoder> writer, Function<Decoder, Object> reader)
             implements ValueCodec {
         @Override
@@ -73,7 +80,7 @@ final class CodecFactory {
 
         @Override
         public Object read(Decoder decoder) {
-            return (int) decoder.readNumber(Integer.MIN_VALUE, Integer.MAX_VALUE);
+            return decoder.readInt();
         }
     }
 
@@ -150,9 +157,24 @@ final class CodecFactory {
             Constructor<?> constructor = type.getDeclaredConstructor(
                     Arrays.stream(declarations).map(RecordComponent::getType).toArray(Class<?>[]::new));
             constructor.setAccessible(true);
-            return new RecordCodec(constructor, List.copyOf(components));
+            return new RecordCodec(constructor, List.copyOf(components), usesCustomCodecs ? createCustomCodec(type) : null);
         } catch (NoSuchMethodException e) {
             throw new IllegalStateException("Record " + type.getName() + " has no canonical constructor", e);
+        }
+    }
+
+    @SuppressWarnings("unchecked") // A codec of another type fails its test.
+    private static @Nullable ComponentCodec<Object> createCustomCodec(Class<?> type) {
+        EncodedBy annotation = type.getAnnotation(EncodedBy.class);
+        if (annotation == null) {
+            return null;
+        }
+        try {
+            Constructor<?> constructor = annotation.value().getDeclaredConstructor();
+            constructor.setAccessible(true);
+            return (ComponentCodec<Object>) constructor.newInstance();
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("Cannot create " + annotation.value().getName(), e);
         }
     }
 
@@ -182,7 +204,7 @@ final class CodecFactory {
                     Objects.requireNonNull(codecs.get(tag)).write(value, output);
                 },
                 decoder -> {
-                    int tag = (int) decoder.readNumber(Integer.MIN_VALUE, Integer.MAX_VALUE);
+                    int tag = decoder.readInt();
                     RecordCodec codec = codecs.get(tag);
                     if (codec == null) {
                         throw new MalformedDataException(type.getSimpleName() + " has no subtype with tag " + tag);

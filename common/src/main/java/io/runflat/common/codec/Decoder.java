@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.function.Predicate;
 
 /** Reads primitive values, never past the end of the innermost record. */
-final class Decoder {
+public final class Decoder {
     private final byte[] input;
     private final Predicate<Class<?>> isSkipped;
     private int index;
@@ -21,12 +21,32 @@ final class Decoder {
         return endIndex - index;
     }
 
-    boolean readBoolean() {
+    public boolean readBoolean() {
         int value = readUnsignedByte();
         if (value > 1) {
             throw new MalformedDataException("Boolean has value " + value);
         }
         return value == 1;
+    }
+
+    /** Reads whether a nullable component has a value. An older writer has omitted the last ones. */
+    public boolean readPresence() {
+        return index < endIndex && readBoolean();
+    }
+
+    public int readInt() {
+        return (int) readNumber(Integer.MIN_VALUE, Integer.MAX_VALUE);
+    }
+
+    public long readLong() {
+        return readNumber(Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+
+    /** Advances past {@code expected} and returns true, if the input continues with those bytes. */
+    public boolean skipBytes(byte[] expected) {
+        boolean isMatch = Arrays.equals(input, index, Math.min(endIndex, index + expected.length), expected, 0, expected.length);
+        index += isMatch ? expected.length : 0;
+        return isMatch;
     }
 
     /** Reads a zigzag varint in the inclusive range. */
@@ -66,7 +86,7 @@ final class Decoder {
     }
 
     /** Returns the argument for the matching {@link #endRecord}. */
-    int beginRecord() {
+    public int beginRecord() {
         int outerEndIndex = endIndex;
         int length = readLength();
         endIndex = index + length;
@@ -74,7 +94,7 @@ final class Decoder {
     }
 
     /** Skips the components that a later version appended. */
-    void endRecord(int outerEndIndex) {
+    public void endRecord(int outerEndIndex) {
         index = endIndex;
         endIndex = outerEndIndex;
     }

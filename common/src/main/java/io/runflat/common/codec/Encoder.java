@@ -3,11 +3,13 @@ package io.runflat.common.codec;
 import java.util.Arrays;
 
 /** Writes primitive values into a growing array; the counterpart of {@link Decoder}. */
-final class Encoder {
+public final class Encoder {
     private static final int MAX_NUMBER_BYTES = 10;
 
     private byte[] bytes = new byte[128];
     private int length;
+
+    Encoder() {}
 
     /** Valid up to {@link #getLength}. */
     byte[] getBytes() {
@@ -18,13 +20,13 @@ final class Encoder {
         return length;
     }
 
-    void writeBoolean(boolean value) {
+    public void writeBoolean(boolean value) {
         reserveBytes(1);
         bytes[length++] = (byte) (value ? 1 : 0);
     }
 
     /** Writes a zigzag varint. */
-    void writeNumber(long value) {
+    public void writeNumber(long value) {
         reserveBytes(MAX_NUMBER_BYTES);
         length = putBits(length, encodeZigzag(value));
     }
@@ -37,12 +39,12 @@ final class Encoder {
     }
 
     /** Reserves one byte for the record's length, and returns the argument for the matching {@link #endRecord}. */
-    int beginRecord() {
+    public int beginRecord() {
         reserveBytes(1);
         return length++;
     }
 
-    void endRecord(int lengthIndex) {
+    public void endRecord(int lengthIndex) {
         int bodyLength = length - lengthIndex - 1;
         long bits = encodeZigzag(bodyLength);
         int addedByteCount = (Long.SIZE - 1 - Long.numberOfLeadingZeros(bits | 1)) / 7;

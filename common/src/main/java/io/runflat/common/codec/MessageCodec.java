@@ -30,21 +30,36 @@ public final class MessageCodec<T> {
     private static final ClassValue<ValueCodec> CODECS = new ClassValue<>() {
         @Override
         protected ValueCodec computeValue(Class<?> type) {
-            return new CodecFactory().createCodec(type);
+            return new CodecFactory(/* usesCustomCodecs= */ true).createCodec(type);
         }
     };
 
     private final Class<T> type;
     private final ValueCodec codec;
 
-    private MessageCodec(Class<T> type) {
+    private MessageCodec(Class<T> type, ValueCodec codec) {
         this.type = type;
-        this.codec = CODECS.get(type);
+        this.codec = codec;
     }
 
     /** @throws IllegalArgumentException if {@code type} contains a type that has no format */
     public static <T> MessageCodec<T> create(Class<T> type) {
-        return new MessageCodec<>(type);
+        return new MessageCodec<>(type, CODECS.get(type));
+    }
+
+    /** Ignores {@link EncodedBy}, and so specifies what a {@link ComponentCodec} must do. */
+    public static <T> MessageCodec<T> createReflective(Class<T> type) {
+        return new MessageCodec<>(type, new CodecFactory(/* usesCustomCodecs= */ false).createCodec(type));
+    }
+
+    /** Writes a component for a {@link ComponentCodec}. */
+    public void writeValue(T value, Encoder output) {
+        codec.write(value, output);
+    }
+
+    /** Reads a component for a {@link ComponentCodec}. */
+    public T readValue(Decoder input) {
+        return type.cast(codec.read(input));
     }
 
     /** Appends {@code message} to {@code output}. */

@@ -9,15 +9,19 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The format of a Java record: its length, then its components. */
-record RecordCodec(Constructor<?> constructor, List<Component> components) implements ValueCodec {
+record RecordCodec(Constructor<?> constructor, List<Component> components, @Nullable ComponentCodec<Object> customCodec) implements ValueCodec {
     /** @param accessor of type {@code (Object) Object}, which is faster to invoke than {@code declaration} */
     record Component(Method declaration, MethodHandle accessor, boolean nullable, ValueCodec codec) {}
 
     @Override
     public void write(Object value, Encoder output) {
         int lengthIndex = output.beginRecord();
-        for (int index = 0; index < components.size(); index++) {
-            writeComponent(components.get(index), value, output);
+        if (customCodec != null) {
+            customCodec.writeComponents(value, output);
+        } else {
+            for (int index = 0; index < components.size(); index++) {
+                writeComponent(components.get(index), value, output);
+            }
         }
         output.endRecord(lengthIndex);
     }
@@ -42,14 +46,19 @@ record RecordCodec(Constructor<?> constructor, List<Component> components) imple
     @Override
     public Object read(Decoder decoder) {
         int outerEndIndex = decoder.beginRecord();
+        Object value = customCodec != null ? customCodec.readComponents(decoder) : readComponents(decoder);
+        decoder.endRecord(outerEndIndex);
+        return value;
+    }
+
+    private Object readComponents(Decoder decoder) {
         @Nullable Object[] values = new Object[components.size()];
         for (int index = 0; index < values.length; index++) {
             Component component = components.get(index);
-            if (!component.nullable() || (decoder.getRemainingBytes() > 0 && decoder.readBoolean())) {
+            if (!component.nullable() || decoder.readPresence()) {
                 values[index] = component.codec().read(decoder);
             }
         }
-        decoder.endRecord(outerEndIndex);
         try {
             return constructor.newInstance(values);
         } catch (InvocationTargetException e) {

@@ -1,5 +1,6 @@
 package io.runflat.control.protocol;
 
+import io.runflat.common.codec.EncodedBy;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
@@ -46,6 +47,7 @@ public record ReportPositionsRequest(
      * @param wasInIsr whether this process has had the replica open while it was an ISR member; null from a broker
      *     before version 4
      */
+    @EncodedBy(ReplyCodec.class)
     public record Reply(
             PartitionId partitionId,
             int leaderEpoch,

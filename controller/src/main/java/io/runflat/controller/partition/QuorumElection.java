@@ -1,5 +1,6 @@
 package io.runflat.controller.partition;
 
+import java.util.ArrayList;
 import io.runflat.common.CodeProbes;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * has replied with no higher position, from a process that has been in the ISR and so has lost nothing. A candidate can
  * win if an ISR member supports it, and the voters that do not support it span fewer slots than a quorum. It then has
  * every committed record, and the previous leader can neither commit nor confirm a read.
+ *
+ * <p>A failover runs this once per reply, before it is compiled, so it uses no stream.
  */
 final class QuorumElection {
     /**
@@ -30,16 +33,22 @@ final class QuorumElection {
 
     private final Election election;
     private final PartitionInfo partition;
-    private final List<Candidate> replies;
-    private final List<Candidate> possibleWinners;
+    private final List<Candidate> replies = new ArrayList<>();
+    private final List<Candidate> possibleWinners = new ArrayList<>();
 
     QuorumElection(Election election, PartitionInfo partition) {
         this.election = election;
         this.partition = partition;
-        this.replies = election.collectReplies(partition).stream()
-                .filter(this::isCounted)
-                .toList();
-        this.possibleWinners = replies.stream().filter(this::canWin).toList();
+        for (Candidate reply : election.collectReplies(partition)) {
+            if (isCounted(reply)) {
+                replies.add(reply);
+            }
+        }
+        for (Candidate reply : replies) {
+            if (canWin(reply)) {
+                possibleWinners.add(reply);
+            }
+        }
     }
 
     boolean hasPossibleWinner() {
@@ -51,10 +60,7 @@ final class QuorumElection {
     PartitionChange advanceElection(LeadershipPolicy policy, int timedOutTargetId, long elapsedMs) {
         PartitionChange change = new PartitionChange(partition);
         election.decidableMs = election.decidableMs < 0 ? 0 : election.decidableMs + elapsedMs;
-        boolean isReplyPending = partition.isr().stream()
-                .anyMatch(brokerId -> !containsBroker(replies, brokerId)
-                        && policy.getCondition(change, brokerId) != ReplicaCondition.UNAVAILABLE);
-        if (isReplyPending && election.decidableMs < REPLY_TIMEOUT_MS) {
+        if (election.decidableMs < REPLY_TIMEOUT_MS && isReplyPending(change, policy)) {
             return null;
         }
         int winnerId = policy.findBestIsrMember(change, brokerId -> containsBroker(possibleWinners, brokerId));
@@ -66,10 +72,22 @@ final class QuorumElection {
             removeLaggingTarget(change, policy, timedOutTargetId);
         }
         CodeProbes.recordHit("controller.quorum_election");
-        if (replies.stream().map(Candidate::position).distinct().count() > 1) {
-            CodeProbes.recordHit("controller.quorum_election_with_lagging_voter");
+        for (Candidate reply : replies) {
+            if (reply.position().compareTo(replies.getFirst().position()) != 0) {
+                CodeProbes.recordHit("controller.quorum_election_with_lagging_voter");
+                break;
+            }
         }
         return change;
+    }
+
+    private boolean isReplyPending(PartitionChange change, LeadershipPolicy policy) {
+        for (int brokerId : partition.isr()) {
+            if (!containsBroker(replies, brokerId) && policy.getCondition(change, brokerId) != ReplicaCondition.UNAVAILABLE) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**
@@ -77,13 +95,14 @@ final class QuorumElection {
      * new leader epoch would restart its lag timeout.
      */
     private void removeLaggingTarget(PartitionChange change, LeadershipPolicy policy, int targetId) {
+        if (!partition.isr().contains(targetId) || containsBroker(possibleWinners, targetId)) {
+            return;
+        }
         long otherHealthyCount = partition.isr().stream()
                 .filter(brokerId ->
                         brokerId != targetId && policy.getCondition(change, brokerId) == ReplicaCondition.HEALTHY)
                 .count();
-        if (partition.isr().contains(targetId)
-                && !containsBroker(possibleWinners, targetId)
-                && otherHealthyCount >= Math.max(2, change.getMinInsyncReplicas())) {
+        if (otherHealthyCount >= Math.max(2, change.getMinInsyncReplicas())) {
             CodeProbes.recordHit("controller.lagging_handover_target_removed");
             change.removeFromIsr(targetId);
         }
@@ -94,14 +113,21 @@ final class QuorumElection {
     }
 
     private boolean canWin(Candidate candidate) {
-        List<Integer> supporterIds = replies.stream()
-                .filter(reply -> LOG_ORDER.compare(reply, candidate) <= 0)
-                .map(Candidate::brokerId)
-                .toList();
+        List<Integer> supporterIds = new ArrayList<>();
+        for (Candidate reply : replies) {
+            if (LOG_ORDER.compare(reply, candidate) <= 0) {
+                supporterIds.add(reply.brokerId());
+            }
+        }
         return candidate.condition() != ReplicaCondition.UNAVAILABLE && partition.isElectionQuorum(supporterIds);
     }
 
     private static boolean containsBroker(List<Candidate> candidates, int brokerId) {
-        return candidates.stream().anyMatch(candidate -> candidate.brokerId() == brokerId);
+        for (Candidate candidate : candidates) {
+            if (candidate.brokerId() == brokerId) {
+                return true;
+            }
+        }
+        return false;
     }
 }
