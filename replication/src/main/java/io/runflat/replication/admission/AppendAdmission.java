@@ -72,7 +72,7 @@ public final class AppendAdmission {
             if (waiting.isEmpty()) {
                 forwarder.removeClosedAdmission(replica.getId(), this);
             }
-            return ordering.removeExpired() || !waiting.isEmpty();
+            return !waiting.isEmpty();
         });
     }
 
@@ -241,9 +241,6 @@ public final class AppendAdmission {
     /** The batch is in the log at {@code baseOffset}. */
     private void acceptBatch(IncomingBatch batch, Leader leader, long baseOffset, long logAppendTimeMs) {
         ordering.recordAcceptance(batch, baseOffset, logAppendTimeMs);
-        if (batch.reversesRetries()) {
-            tickTask.activate();
-        }
         batch.recordAcceptance();
         if (waiting.containsReason(Wait.PREDECESSOR)) {
             waiting.markOvertaken(batch);

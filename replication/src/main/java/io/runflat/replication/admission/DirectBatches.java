@@ -15,6 +15,7 @@ final class DirectBatches {
 
     private final ShardContext shard;
     private final ArrayDeque<DirectBatch> batches = new ArrayDeque<>(0);
+    private boolean isRemovalScheduled;
 
     DirectBatches(ShardContext shard) {
         this.shard = shard;
@@ -22,20 +23,33 @@ final class DirectBatches {
 
     void addBatch(int checksum) {
         removeExpired();
+        scheduleRemoval();
         batches.add(new DirectBatch(checksum, shard.getTimeMs()));
     }
 
-    /** Returns whether any batch remains. */
-    boolean removeExpired() {
+    private void scheduleRemoval() {
+        if (!isRemovalScheduled) {
+            isRemovalScheduled = true;
+            shard.getLoop().scheduleMs(2 * RETENTION_MS, () -> {
+                isRemovalScheduled = false;
+                removeExpired();
+                if (!batches.isEmpty()) {
+                    scheduleRemoval();
+                }
+            });
+        }
+    }
+
+    private void removeExpired() {
         long thresholdMs = shard.getTimeMs() - RETENTION_MS;
         while (!batches.isEmpty() && batches.element().timeMs < thresholdMs) {
             batches.remove();
         }
-        return !batches.isEmpty();
     }
 
     /** A false match makes the leader reject a forwarded batch, whose retry is then stored. */
     boolean containsBatch(int checksum) {
+        removeExpired();
         return batches.stream().anyMatch(direct -> direct.checksum == checksum);
     }
 }

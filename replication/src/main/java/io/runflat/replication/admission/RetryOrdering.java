@@ -56,11 +56,6 @@ final class RetryOrdering {
         resignationTimeMs = replica.getShard().getLoop().getClock().getMonotonicMs();
     }
 
-    /** Returns whether anything remains that expires. */
-    boolean removeExpired() {
-        return directBatches.removeExpired();
-    }
-
     void recordArrivalAtLeader(IncomingBatch batch) {
         if (batch.origin != null && !batch.kind.hasSequences() && !batch.isForwarded()) {
             batch.hasReachedLeader = true;
