@@ -1,8 +1,8 @@
 package io.runflat.common;
 
-import org.jspecify.annotations.Nullable;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Identifies the contents of a data directory. A directory that may have lost synced data gets a new ID. */
 public record DirectoryId(long value) {

@@ -1,8 +1,8 @@
 package io.runflat.common;
 
-import org.jspecify.annotations.Nullable;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Identifies one incarnation of a topic: a topic recreated under the same name has another ID. */
 public record TopicId(long high, long low) implements Comparable<TopicId> {

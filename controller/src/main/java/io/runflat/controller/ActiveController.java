@@ -241,7 +241,8 @@ final class ActiveController {
         long elapsedMs = Math.min(nowMs - lastTickMs, 2 * TICK_MS);
         lastTickMs = nowMs;
         brokers.advanceTime(elapsedMs);
-        partitions.advanceTime(elapsedMs, brokers::isUnresponsive, brokers::hasSpareCapacity);
+        partitions.advanceTime(
+                elapsedMs, brokers.getLowestAppliedVersion(), brokers::isUnresponsive, brokers::hasSpareCapacity);
         recoveries.advanceTime(elapsedMs);
         balancer.handleTick(brokers.hasUnresponsiveBroker());
         preferredElections.advanceTime(elapsedMs, brokers.hasUnresponsiveBroker());

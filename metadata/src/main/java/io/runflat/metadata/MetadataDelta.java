@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The differences between the topics of two images. Immutable. It may list a change to an equal value. */
@@ -71,7 +70,8 @@ public record MetadataDelta(List<TopicInfo> removedTopics, List<TopicChange> cha
                 previous != null && hasEqualConfig(previous, topic) ? previous.partitions() : List.of();
         List<Integer> indexes = new ArrayList<>();
         for (int index = 0; index < topic.partitions().size(); index++) {
-            if (index >= comparable.size() || comparable.get(index) != topic.partitions().get(index)) {
+            if (index >= comparable.size()
+                    || comparable.get(index) != topic.partitions().get(index)) {
                 indexes.add(index);
             }
         }

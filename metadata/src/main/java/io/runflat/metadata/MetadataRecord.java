@@ -1,11 +1,11 @@
 package io.runflat.metadata;
 
-import io.runflat.common.codec.EncodedBy;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.Endpoint;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import io.runflat.common.WireTag;
+import io.runflat.common.codec.EncodedBy;
 import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.QuotaKey;
 import io.runflat.metadata.security.ScramCredential;

@@ -1,7 +1,5 @@
 package io.runflat.metadata;
 
-import java.util.function.BiConsumer;
-import java.util.function.Function;
 import static io.runflat.common.codec.CommonComponents.readList;
 import static io.runflat.common.codec.CommonComponents.writeList;
 
@@ -13,6 +11,8 @@ import io.runflat.common.codec.Encoder;
 import io.runflat.common.codec.EnumTags;
 import io.runflat.common.codec.MessageCodec;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** Every node decodes each change of each partition. */
 final class PartitionCodec implements ComponentCodec<MetadataRecord.Partition> {

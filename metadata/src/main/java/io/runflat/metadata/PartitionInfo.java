@@ -72,7 +72,9 @@ public record PartitionInfo(
         substitutes = internList(Objects.requireNonNullElse(substitutes, List.of()));
         incompleteReplicas = internList(Objects.requireNonNullElse(incompleteReplicas, List.of()));
         supersededReplicas = internList(Objects.requireNonNullElse(supersededReplicas, List.of()));
-        if (deletedPrefixes == null || (deletedPrefixes.positions().isEmpty() && deletedPrefixes.forks().isEmpty())) {
+        if (deletedPrefixes == null
+                || (deletedPrefixes.positions().isEmpty()
+                        && deletedPrefixes.forks().isEmpty())) {
             deletedPrefixes = DeletedPrefixes.EMPTY;
         }
         commitRule = Objects.requireNonNullElse(commitRule, CommitRule.ALL_MEMBERS);
@@ -187,7 +189,9 @@ public record PartitionInfo(
         }
         List<Integer> brokerIds = new ArrayList<>(1);
         for (Integer brokerId : replicas) {
-            if (!isr.contains(brokerId) && !getDirectoryId(brokerId).equals(DirectoryId.NONE) && !supersededReplicas().contains(brokerId)) {
+            if (!isr.contains(brokerId)
+                    && !getDirectoryId(brokerId).equals(DirectoryId.NONE)
+                    && !supersededReplicas().contains(brokerId)) {
                 brokerIds.add(brokerId);
             }
         }
@@ -197,7 +201,9 @@ public record PartitionInfo(
     /** Returns the replicas on whose copies the committed records rely. */
     public List<Integer> getVoters() {
         List<Integer> supersedableIds = getSupersedableReplicas();
-        return supersedableIds.isEmpty() ? isr : Stream.concat(isr.stream(), supersedableIds.stream()).toList();
+        return supersedableIds.isEmpty()
+                ? isr
+                : Stream.concat(isr.stream(), supersedableIds.stream()).toList();
     }
 
     /** Returns the lowest number of slots with which {@link CommitRule#QUORUM} may have committed a record. */

@@ -2,12 +2,16 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
 import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.metadata.CommitRule;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SlicedReplicaChangeTest {
+    private static final int PERMIT_COUNT = 64;
     private static final int PARTITION_COUNT = 500;
 
     private final TestCluster cluster = new TestCluster();
@@ -63,6 +67,72 @@ class SlicedReplicaChangeTest {
         assignSubstitutes(List.of(1));
 
         assertThat(countLogs(4)).isEqualTo(PARTITION_COUNT);
+    }
+
+    @Test
+    void limitsOpenRemovalsForWhichNoCommitWaits() {
+        crashFollower(CommitRule.QUORUM);
+        assertThat(cluster.proposals).hasSize(PERMIT_COUNT);
+
+        // A new partition epoch settles each open proposal.
+        cluster.proposals.clear();
+        cluster.commitIsr(1, 2);
+        cluster.setCommitRule(CommitRule.LEAVING_QUORUM);
+        cluster.scheduler.runForMs(200);
+        assertThat(cluster.proposals)
+                .hasSize(PERMIT_COUNT)
+                .allMatch(proposal -> proposal.action() == Action.CONFIRM_COMMIT_RULE);
+    }
+
+    @Test
+    void proposesEveryRemovalAtOnceIfCommitsWaitForAllMembers() {
+        crashFollower(CommitRule.ALL_MEMBERS);
+
+        assertThat(cluster.proposals).hasSize(PARTITION_COUNT);
+    }
+
+    @Test
+    void leavesTheRemovalOfAFencedMemberToTheController() {
+        crashFollower(CommitRule.QUORUM);
+        cluster.proposals.clear();
+
+        cluster.getBroker(3).fenced = true;
+        cluster.publishImage();
+        cluster.scheduler.runForMs(500);
+
+        assertThat(cluster.proposals).isEmpty();
+    }
+
+    @Test
+    void restartedBrokerReportsEachPositionOnceAndOnlyAfterItsUnfencing() {
+        cluster.partitionCount = PARTITION_COUNT;
+        cluster.publishImage();
+        cluster.getBroker(3).crash();
+        cluster.getBroker(3).fenced = true;
+        cluster.getBroker(3).start();
+        cluster.electLeader(PartitionInfo.NO_BROKER, List.of());
+        cluster.scheduler.runForMs(1_000);
+        assertThat(countReplies(3)).isZero();
+
+        cluster.getBroker(3).fenced = false;
+        cluster.sendImage();
+        cluster.scheduler.runForMs(100);
+        assertThat(countReplies(3)).isEqualTo(PARTITION_COUNT);
+    }
+
+    private int countReplies(int brokerId) {
+        return cluster.positionReports.stream()
+                .filter(report -> report.brokerId() == brokerId)
+                .mapToInt(report -> report.replies().size())
+                .sum();
+    }
+
+    private void crashFollower(CommitRule rule) {
+        cluster.partitionCount = PARTITION_COUNT;
+        cluster.setCommitRule(rule);
+        cluster.scheduler.runForMs(500);
+        cluster.getBroker(3).crash();
+        cluster.scheduler.runForMs(500);
     }
 
     /** Gives broker 4 the slots of broker 3, and runs for half a step. */

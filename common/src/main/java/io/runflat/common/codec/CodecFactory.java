@@ -157,7 +157,8 @@ final class CodecFactory {
             Constructor<?> constructor = type.getDeclaredConstructor(
                     Arrays.stream(declarations).map(RecordComponent::getType).toArray(Class<?>[]::new));
             constructor.setAccessible(true);
-            return new RecordCodec(constructor, List.copyOf(components), usesCustomCodecs ? createCustomCodec(type) : null);
+            return new RecordCodec(
+                    constructor, List.copyOf(components), usesCustomCodecs ? createCustomCodec(type) : null);
         } catch (NoSuchMethodException e) {
             throw new IllegalStateException("Record " + type.getName() + " has no canonical constructor", e);
         }
@@ -174,7 +175,8 @@ final class CodecFactory {
             constructor.setAccessible(true);
             return (ComponentCodec<Object>) constructor.newInstance();
         } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("Cannot create " + annotation.value().getName(), e);
+            throw new IllegalStateException(
+                    "Cannot create " + annotation.value().getName(), e);
         }
     }
 

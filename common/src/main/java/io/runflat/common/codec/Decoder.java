@@ -44,7 +44,8 @@ public final class Decoder {
 
     /** Advances past {@code expected} and returns true, if the input continues with those bytes. */
     public boolean skipBytes(byte[] expected) {
-        boolean isMatch = Arrays.equals(input, index, Math.min(endIndex, index + expected.length), expected, 0, expected.length);
+        boolean isMatch =
+                Arrays.equals(input, index, Math.min(endIndex, index + expected.length), expected, 0, expected.length);
         index += isMatch ? expected.length : 0;
         return isMatch;
     }

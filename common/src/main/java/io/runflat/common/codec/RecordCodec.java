@@ -9,7 +9,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The format of a Java record: its length, then its components. */
-record RecordCodec(Constructor<?> constructor, List<Component> components, @Nullable ComponentCodec<Object> customCodec) implements ValueCodec {
+record RecordCodec(
+        Constructor<?> constructor,
+        List<Component> components,
+        @Nullable ComponentCodec<Object> customCodec) implements ValueCodec {
     /** @param accessor of type {@code (Object) Object}, which is faster to invoke than {@code declaration} */
     record Component(Method declaration, MethodHandle accessor, boolean nullable, ValueCodec codec) {}
 

@@ -12,9 +12,9 @@ import io.runflat.common.codec.MessageCodec;
 import io.runflat.control.protocol.ReportPositionsRequest.Reply;
 import io.runflat.storage.EpochMarker;
 import io.runflat.storage.OffsetRange;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The active controller decodes a reply of each replica of each partition that has no leader. */

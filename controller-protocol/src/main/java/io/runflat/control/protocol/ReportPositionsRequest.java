@@ -1,10 +1,10 @@
 package io.runflat.control.protocol;
 
-import io.runflat.common.codec.EncodedBy;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.WireTag;
+import io.runflat.common.codec.EncodedBy;
 import io.runflat.storage.EpochMarker;
 import io.runflat.storage.OffsetRange;
 import java.util.List;

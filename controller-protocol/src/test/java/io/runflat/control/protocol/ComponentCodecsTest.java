@@ -1,11 +1,11 @@
 package io.runflat.control.protocol;
 
-import java.lang.reflect.InvocationTargetException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.metadata.MetadataRecord;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -60,9 +60,12 @@ class ComponentCodecsTest {
                         .toList();
             case Class<?> record when record.isRecord() -> createRecord(record);
             case Class<?> constants
-            when constants.isEnum() -> constants.getEnumConstants()[random.nextInt(constants.getEnumConstants().length)];
-            case Class<?> number when List.of(int.class, Integer.class).contains(number) -> random.nextInt() >> random.nextInt(32);
-            case Class<?> number when List.of(long.class, Long.class).contains(number) -> random.nextLong() >> random.nextInt(64);
+            when constants.isEnum() ->
+                constants.getEnumConstants()[random.nextInt(constants.getEnumConstants().length)];
+            case Class<?> number
+            when List.of(int.class, Integer.class).contains(number) -> random.nextInt() >> random.nextInt(32);
+            case Class<?> number
+            when List.of(long.class, Long.class).contains(number) -> random.nextLong() >> random.nextInt(64);
             case Class<?> flag when List.of(boolean.class, Boolean.class).contains(flag) -> random.nextBoolean();
             default -> throw new IllegalArgumentException("No generator for type=" + type);
         };
@@ -72,12 +75,15 @@ class ComponentCodecsTest {
     private Object createRecord(Class<?> type) {
         RecordComponent[] components = type.getRecordComponents();
         Object[] values = Arrays.stream(components)
-                .map(component -> component.getAnnotatedType().isAnnotationPresent(Nullable.class) && random.nextInt(4) == 0
-                        ? null
-                        : createValue(component.getGenericType()))
+                .map(component ->
+                        component.getAnnotatedType().isAnnotationPresent(Nullable.class) && random.nextInt(4) == 0
+                                ? null
+                                : createValue(component.getGenericType()))
                 .toArray();
         try {
-            return type.getDeclaredConstructor(Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new))
+            return type.getDeclaredConstructor(Arrays.stream(components)
+                            .map(RecordComponent::getType)
+                            .toArray(Class<?>[]::new))
                     .newInstance(values);
         } catch (InvocationTargetException e) {
             return createRecord(type);

@@ -269,7 +269,7 @@ public final class BrokerControl {
             }
         });
         if (!fencedIds.isEmpty()) {
-            partitions.reconcileBrokers(fencedIds);
+            partitions.reconcileFencedBrokers(fencedIds);
             lastFencingVersion = writer.getWrittenVersion();
             fencedIds.forEach(brokerId -> getSession(brokerId).setRequiredVersion(lastFencingVersion));
         }

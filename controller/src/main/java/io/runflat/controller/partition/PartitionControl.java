@@ -6,6 +6,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.control.log.MetadataWriter;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
@@ -14,6 +15,7 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
 import io.runflat.metadata.ServingSets;
 import io.runflat.metadata.TopicConfig;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,14 +32,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The only writer of partition records. Every change passes through the {@link LeadershipPolicy}, so each partition
- * conforms to it at every version. Also ends the handovers that a leader does not complete in time, unless it may defer
- * them.
+ * conforms to it at every version, except as {@link #reconcileFencedBrokers} states. Also ends the handovers that a
+ * leader does not complete in time, unless it may defer them.
  */
 public final class PartitionControl {
     private static final long HANDOVER_TIMEOUT_MS = 300;
 
     /** A leader spreads simultaneous handovers over this time, so all but the first get a longer timeout. */
     private static final long HANDOVER_PACING_MS = 300;
+
+    /** A node applies this many changes in about 10 ms, before its code is compiled. */
+    private static final int SLICE_PARTITION_COUNT = 1_000;
 
     /** The timeout runs once {@code version}, which asks the leader to drain, has committed. */
     private static final class Handover {
@@ -62,6 +68,12 @@ public final class PartitionControl {
     /** The target of the handover whose timeout has started the partition's present election. Not in the log. */
     private final Map<PartitionId, Integer> timedOutTargets = new HashMap<>();
 
+    /** The partitions whose ISR may still have a fenced follower; see {@link #reconcileFencedBrokers}. */
+    private final ArrayDeque<PartitionId> deferredIds = new ArrayDeque<>();
+
+    /** Deferred work continues once the brokers have applied this version. */
+    private long awaitedVersion;
+
     private int appliedClusterVersion;
 
     public PartitionControl(MetadataWriter writer, SubstituteConfig substituteConfig) {
@@ -73,6 +85,17 @@ public final class PartitionControl {
                 .createSelection()
                 .addMatches(Condition.HAS_HANDOVER)
                 .forEach(this::addHandover);
+        state.getPartitionIndex()
+                .createSelection()
+                .addReplicasOf(state.getBrokers().stream()
+                        .filter(BrokerInfo::fenced)
+                        .map(BrokerInfo::id)
+                        .toList())
+                .forEach((partitionId, partition) -> {
+                    if (partition.commitsOnQuorum() && !partition.recovering()) {
+                        deferredIds.add(partitionId);
+                    }
+                });
     }
 
     LeadershipPolicy getPolicy() {
@@ -157,6 +180,9 @@ public final class PartitionControl {
         PartitionInfo next = change.buildPartition();
         writer.writeRecord(new MetadataRecord.Partition(partitionId, next));
         countChanges(previous, next);
+        if (next.recovering() != previous.recovering()) {
+            awaitedVersion = writer.getWrittenVersion();
+        }
         if (!next.recovering()) {
             timedOutTargets.remove(partitionId);
         }
@@ -226,12 +252,66 @@ public final class PartitionControl {
      * its own.
      */
     public void reconcileBrokers(Set<Integer> brokerIds) {
+        reconcileBrokers(brokerIds, _ -> false);
+    }
+
+    /**
+     * Like {@link #reconcileBrokers}. If the brokers have many replicas, they stay for now in the ISRs that commit
+     * without them, so that the elections do not wait for those changes.
+     */
+    public void reconcileFencedBrokers(Set<Integer> brokerIds) {
+        int replicaCount = brokerIds.stream()
+                .mapToInt(state.getPartitionIndex()::getReplicaCount)
+                .sum();
+        boolean mayDefer =
+                replicaCount > SLICE_PARTITION_COUNT && policy.getBrokenLinks().isEmpty();
+        reconcileBrokers(
+                brokerIds,
+                partition -> mayDefer
+                        && partition.commitsOnQuorum()
+                        && !partition.recovering()
+                        && partition.handoverTarget() == NO_BROKER
+                        && !brokerIds.contains(partition.leader())
+                        && hasUnfencedQuorum(partition));
+    }
+
+    private boolean hasUnfencedQuorum(PartitionInfo partition) {
+        int unfencedCount = 0;
+        for (int brokerId : partition.isr()) {
+            unfencedCount += state.getBroker(brokerId).fenced() ? 0 : 1;
+        }
+        return unfencedCount >= partition.getRequiredCopyCount();
+    }
+
+    private void reconcileBrokers(Set<Integer> brokerIds, Predicate<PartitionInfo> isDeferred) {
         substitutes.handleBrokerChange(brokerIds);
         state.getPartitionIndex().createSelection().addReplicasOf(brokerIds).forEach((partitionId, partition) -> {
-            if (!Collections.disjoint(brokerIds, partition.isr())) {
+            if (isDeferred.test(partition)) {
+                deferredIds.add(partitionId);
+            } else if (!Collections.disjoint(brokerIds, partition.isr())) {
                 writeChange(partitionId, new PartitionChange(partition));
             }
         });
+    }
+
+    /**
+     * Writes one slice of the ISR changes and substitutes for which no client waits, unless a broker has yet to apply
+     * an election or the previous slice.
+     */
+    private void continueDeferredWork(long elapsedMs, long appliedVersion, IntPredicate hasSpareCapacity) {
+        boolean isSliceDue = appliedVersion >= awaitedVersion;
+        long recordCount = writer.getRecordCount();
+        while (isSliceDue && !deferredIds.isEmpty() && writer.getRecordCount() - recordCount < SLICE_PARTITION_COUNT) {
+            PartitionId partitionId = deferredIds.remove();
+            PartitionInfo partition = state.findPartition(partitionId);
+            if (partition != null && partition.commitsOnQuorum()) {
+                writeChange(partitionId, new PartitionChange(partition));
+            }
+        }
+        substitutes.advanceTime(elapsedMs, isSliceDue, hasSpareCapacity);
+        if (writer.getRecordCount() > recordCount) {
+            awaitedVersion = writer.getWrittenVersion();
+        }
     }
 
     /** Moves each leadership that cannot commit without {@code links} to an ISR member that can. */
@@ -290,10 +370,15 @@ public final class PartitionControl {
                 });
     }
 
-    /** An unresponsive leader keeps its partitions until it is fenced; see {@link PreferredElections#advanceTime}. */
-    public void advanceTime(long elapsedMs, IntPredicate isBrokerUnresponsive, IntPredicate hasSpareCapacity) {
+    /**
+     * An unresponsive leader keeps its partitions until it is fenced; see {@link PreferredElections#advanceTime}.
+     *
+     * @param appliedVersion the lowest metadata version that the unfenced brokers have applied
+     */
+    public void advanceTime(
+            long elapsedMs, long appliedVersion, IntPredicate isBrokerUnresponsive, IntPredicate hasSpareCapacity) {
         applyClusterVersion();
-        substitutes.advanceTime(elapsedMs, hasSpareCapacity);
+        continueDeferredWork(elapsedMs, appliedVersion, hasSpareCapacity);
         List<PartitionId> expired = new ArrayList<>();
         handovers.forEach((partitionId, handover) -> {
             if (isDeferrable(state.findPartition(partitionId))) {

@@ -1,9 +1,9 @@
 package io.runflat.controller.partition;
 
-import java.util.ArrayList;
 import io.runflat.common.CodeProbes;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -83,7 +83,8 @@ final class QuorumElection {
 
     private boolean isReplyPending(PartitionChange change, LeadershipPolicy policy) {
         for (int brokerId : partition.isr()) {
-            if (!containsBroker(replies, brokerId) && policy.getCondition(change, brokerId) != ReplicaCondition.UNAVAILABLE) {
+            if (!containsBroker(replies, brokerId)
+                    && policy.getCondition(change, brokerId) != ReplicaCondition.UNAVAILABLE) {
                 return true;
             }
         }

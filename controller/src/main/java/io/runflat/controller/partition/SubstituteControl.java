@@ -42,6 +42,7 @@ final class SubstituteControl {
     private Set<Integer> replacedBrokerIds = Set.of();
     private @Nullable Pass pass;
     private boolean isPassDeferred;
+    private boolean isPassLarge;
     private long nextPassAgeMs = MIN_PASS_INTERVAL_MS;
     private long passAgeMs;
 
@@ -59,12 +60,17 @@ final class SubstituteControl {
         this.laggingReplicas = new LaggingReplicas(config, state);
     }
 
-    void advanceTime(long elapsedMs, IntPredicate hasSpareCapacity) {
+    /** A pass of more than {@link #MAX_IMMEDIATE_PARTITION_COUNT} partitions advances only if {@code isSliceDue}. */
+    void advanceTime(long elapsedMs, boolean isSliceDue, IntPredicate hasSpareCapacity) {
         passAgeMs += elapsedMs;
         if (pass == null && passAgeMs >= nextPassAgeMs) {
-            pass = startPass(selectAffectedPartitions(), hasSpareCapacity);
+            Selection selection = selectAffectedPartitions();
+            isPassLarge = selection.getCount() > MAX_IMMEDIATE_PARTITION_COUNT;
+            if (isSliceDue || !isPassLarge) {
+                pass = startPass(selection, hasSpareCapacity);
+            }
         }
-        if (pass != null) {
+        if (pass != null && (isSliceDue || !isPassLarge)) {
             continuePass(pass, PARTITIONS_PER_TICK);
         }
     }

@@ -113,9 +113,10 @@ final class FollowerStreams {
 
     /**
      * Updates each follower's lag and sends the high watermark where no data has carried it. Returns whether a follower
-     * needs another check.
+     * needs another check. One whose stream is lost does not while {@code isProposalPending} or its broker is fenced,
+     * since the next step is the controller's.
      */
-    boolean checkFollowers(long nowMs) {
+    boolean checkFollowers(long nowMs, boolean isProposalPending) {
         boolean busy = false;
         for (ReplicaProgress follower : replicaSet.getReplicas()) {
             OutboundStream stream = findStream(follower);
@@ -125,7 +126,9 @@ final class FollowerStreams {
             }
             if (follower.isMember()) {
                 updateLag(follower, nowMs);
-                busy |= follower.receivedOffset < log.getEndOffset() || follower.streamLost;
+                busy |= follower.streamLost
+                        ? !isProposalPending && !replica.getShard().isFenced(follower.brokerId)
+                        : follower.receivedOffset < log.getEndOffset();
             } else {
                 busy |= stream != null && !follower.lag.isReadmissionDue(nowMs);
             }

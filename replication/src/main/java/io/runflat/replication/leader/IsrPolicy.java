@@ -76,13 +76,20 @@ final class IsrPolicy {
         List<ReplicaProgress> removed = lagging.stream()
                 .filter(member -> shouldRemove(member) && (hasSpareMembers || requiresSkip(member)))
                 .toList();
-        if (!removed.isEmpty()) {
+        boolean isDeferrable = info.commitsOnQuorum() && hasSpareMembers;
+        if (!removed.isEmpty()
+                && (!isDeferrable || (!removed.stream().allMatch(this::isFenced) && proposer.tryAcquirePermit()))) {
             CodeProbes.recordHit("replication.isr_shrink_proposed");
             List<Integer> isr = new ArrayList<>(info.isr());
             isr.removeAll(removed.stream().map(member -> member.brokerId).toList());
             removed.forEach(this::recordRemoval);
             proposeIsr(isr, List.of());
         }
+    }
+
+    /** The controller removes such a member itself. */
+    private boolean isFenced(ReplicaProgress member) {
+        return shard.isFenced(member.brokerId);
     }
 
     private boolean requiresSkip(ReplicaProgress member) {
@@ -232,7 +239,8 @@ final class IsrPolicy {
                 proposeIsr(info.isr(), List.of());
             } else if (isLeavingQuorum) {
                 if (replicaSet.isReceivedByAllMembers(highWatermark)
-                        && replicaSet.hasRequiredPositions(highWatermark)) {
+                        && replicaSet.hasRequiredPositions(highWatermark)
+                        && proposer.tryAcquirePermit()) {
                     proposer.proposeChange(Action.CONFIRM_COMMIT_RULE, info.isr(), List.of());
                 }
             } else if (targetsComplete
@@ -247,7 +255,7 @@ final class IsrPolicy {
             } else if (confirmationPending
                     && (minimumRaised
                             ? replicaSet.hasRequiredCopies(highWatermark)
-                            : replicaSet.hasRequiredPositions(highWatermark))) {
+                            : replicaSet.hasRequiredPositions(highWatermark) && proposer.tryAcquirePermit())) {
                 proposer.proposeChange(Action.CONFIRM_MIN_INSYNC_REPLICAS, info.isr(), List.of());
             }
         }

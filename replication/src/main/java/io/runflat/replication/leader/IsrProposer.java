@@ -25,15 +25,42 @@ final class IsrProposer {
 
     private final ReplicaState replica;
     private final ProposalBatcher batcher;
+    private final Runnable onPermitFree;
     private @Nullable Proposal openProposal;
+    private boolean hasPermit;
+    private boolean isAwaitingPermit;
 
-    IsrProposer(ReplicaState replica, ProposalBatcher batcher) {
+    /** {@code onPermitFree} decides again on the proposal for which {@link #tryAcquirePermit} has failed. */
+    IsrProposer(ReplicaState replica, ProposalBatcher batcher, Runnable onPermitFree) {
+        this.onPermitFree = onPermitFree;
         this.replica = replica;
         this.batcher = batcher;
     }
 
     boolean hasOpenProposal() {
         return openProposal != null;
+    }
+
+    /**
+     * Precedes a proposal for which no commit waits, which must follow if this returns true. The permit of the
+     * {@link ProposalWindow} is held until the proposal is settled.
+     */
+    boolean tryAcquirePermit() {
+        hasPermit = batcher.getWindow().tryAcquirePermit();
+        if (!hasPermit && !isAwaitingPermit) {
+            CodeProbes.recordHit("replication.proposal_deferred");
+            isAwaitingPermit = true;
+            batcher.getWindow().addWaiter(() -> {
+                isAwaitingPermit = false;
+                onPermitFree.run();
+            });
+        }
+        return hasPermit;
+    }
+
+    /** Returns whether a new partition epoch or a free permit will make the leader decide again. */
+    boolean isWaiting() {
+        return isAwaitingPermit || hasOpenProposal();
     }
 
     /** Leaves the recorded completeness of the replicas as it is. */
@@ -59,6 +86,10 @@ final class IsrProposer {
     /** The partition epoch changed or the leadership ended. */
     void settleProposal() {
         openProposal = null;
+        if (hasPermit) {
+            hasPermit = false;
+            batcher.getWindow().releasePermit();
+        }
     }
 
     private void sendProposal(Proposal proposal) {

@@ -69,7 +69,7 @@ public final class Leader implements OutboundStream.Listener {
         this.log = replica.getLog();
         this.epoch = replica.getInfo().leaderEpoch();
         this.batcher = batcher;
-        this.proposer = new IsrProposer(replica, batcher);
+        this.proposer = new IsrProposer(replica, batcher, this::onPermitFree);
         this.logStart = new LogStartTracker(replica, replicaSet);
         this.expiry = new ExpiryConfirmation(replica, this::onExpiryConfirmed);
         this.isrPolicy = new IsrPolicy(replica, replicaSet, proposer, logStart);
@@ -446,13 +446,19 @@ public final class Leader implements OutboundStream.Listener {
         }
     }
 
+    private void onPermitFree() {
+        if (onTick()) {
+            tickTask.activate();
+        }
+    }
+
     /** Returns whether anything still depends on time. */
     private boolean onTick() {
         if (resigned) {
             return false;
         }
         long nowMs = shard.getTimeMs();
-        boolean followersBusy = streams.checkFollowers(nowMs);
+        boolean followersBusy = streams.checkFollowers(nowMs, proposer.isWaiting());
         enoughReplicas = rackMonitor.checkRacks() && isrPolicy.hasEnoughReplicas();
         if (!hasEnoughReplicas() && !pendingAppends.isEmpty()) {
             CodeProbes.recordHit("replication.not_enough_replicas_after_append");
@@ -476,7 +482,7 @@ public final class Leader implements OutboundStream.Listener {
         boolean confirmationPending = respondToConfirmationRequests();
         return followersBusy
                 || confirmationPending
-                || completionPending
+                || (completionPending && !proposer.isWaiting())
                 || isBypassing
                 || handover.needsTick()
                 || rackMonitor.needsTick()

@@ -24,6 +24,7 @@ public final class ProposalBatcher {
 
     private final ShardContext shard;
     private final ControllerChannel controller;
+    private final ProposalWindow window;
     private final CoalescedTask sendTask;
     private final CoalescedTask deletionTask;
     private final Map<PartitionId, Deletion> deletions = new LinkedHashMap<>();
@@ -34,8 +35,13 @@ public final class ProposalBatcher {
     public ProposalBatcher(ShardContext shard, ControllerChannel controller) {
         this.shard = shard;
         this.controller = controller;
+        this.window = new ProposalWindow(shard.getLoop());
         this.sendTask = new CoalescedTask(shard.getLoop(), this::sendBatch);
         this.deletionTask = new CoalescedTask(shard.getLoop(), this::sendDeletions);
+    }
+
+    ProposalWindow getWindow() {
+        return window;
     }
 
     void submitProposal(Proposal proposal, Consumer<ControllerError> callback) {

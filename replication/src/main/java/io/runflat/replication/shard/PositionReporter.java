@@ -8,6 +8,7 @@ import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.control.protocol.ReportPositionsRequest.Reply;
 import io.runflat.control.protocol.ReportPositionsRequest.Search;
 import io.runflat.lifecycle.ControllerChannel;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.state.ReplicaState;
@@ -59,7 +60,11 @@ final class PositionReporter {
     private Map<ElectionId, Long> startTimesMs = new HashMap<>();
     private long nextRepeatTimeMs;
     private boolean hasNewElection;
-    private boolean requestInFlight;
+    private int openRequestCount;
+
+    /** No replica can win before the first unfencing of its broker, so an earlier reply would have to be repeated. */
+    private boolean wasUnfenced;
+
     private boolean isSearching;
 
     /** {@code replicas} is a live view. */
@@ -109,15 +114,9 @@ final class PositionReporter {
                 .toList();
         newVoters.clear();
         // Otherwise the next tick would repeat these replies at once.
-        if (replies.size() == startTimesMs.size()) {
-            scheduleRepetition(replies.size());
-        }
+        boolean isRepetition = replies.size() == startTimesMs.size();
         if (!replies.isEmpty()) {
-            controller.send(
-                    new ReportPositionsRequest(shard.getBrokerId(), shard.getBrokerEpoch(), replies),
-                    REQUEST_TIMEOUT_MS,
-                    shard.getLoop(),
-                    _ -> {});
+            sendReport(new ReportPositionsRequest(shard.getBrokerId(), shard.getBrokerEpoch(), replies), isRepetition);
         }
     }
 
@@ -134,7 +133,7 @@ final class PositionReporter {
 
     private boolean onTick() {
         boolean isRepeatDue = shard.getTimeMs() >= nextRepeatTimeMs;
-        if (requestInFlight || !(isRepeatDue || hasNewElection)) {
+        if (openRequestCount > 0 || !(isRepeatDue || hasNewElection) || !wasUnfenced) {
             return true;
         }
         hasNewElection = false;
@@ -153,10 +152,6 @@ final class PositionReporter {
         if (replies.isEmpty() && !isSearching) {
             return !isRepetition;
         }
-        requestInFlight = true;
-        if (isRepetition) {
-            scheduleRepetition(replies.size());
-        }
         // The replies omit the logs of a failed directory, which the controller may not know to have failed.
         boolean isSearchComplete = isSearching && !logs.hasDirectoryWithHealth(DirectoryHealth.FAILED);
         ReportPositionsRequest request = new ReportPositionsRequest(
@@ -166,13 +161,27 @@ final class PositionReporter {
                 isSearchComplete
                         ? new Search(image.version(), shardIndex, shardCount, logs.listKnownBrokerIds())
                         : null);
+        sendReport(request, isRepetition);
+        return true;
+    }
+
+    void onImageApplied() {
+        BrokerInfo broker = shard.findBroker(shard.getBrokerId());
+        wasUnfenced |= broker != null && !broker.fenced();
+    }
+
+    /** The interval starts with the response, so that a busy controller gets no repetition. */
+    private void sendReport(ReportPositionsRequest request, boolean isRepetition) {
+        openRequestCount++;
         controller.send(request, REQUEST_TIMEOUT_MS, shard.getLoop(), response -> {
-            requestInFlight = false;
+            openRequestCount--;
+            if (isRepetition) {
+                scheduleRepetition(request.replies().size());
+            }
             if (response.error() != ControllerError.NONE) {
                 nextRepeatTimeMs = Math.min(nextRepeatTimeMs, shard.getTimeMs() + REPEAT_INTERVAL_MS);
             }
         });
-        return true;
     }
 
     private void scheduleRepetition(int replyCount) {

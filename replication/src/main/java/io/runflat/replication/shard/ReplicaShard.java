@@ -215,6 +215,7 @@ final class ReplicaShard implements Shard, LoadReporter.Source {
                     .forEach(Replica::onBrokersChanged);
         }
         senders.onImageApplied();
+        positionReporter.onImageApplied();
     }
 
     private void applyTopicChange(MetadataDelta.TopicChange change) {

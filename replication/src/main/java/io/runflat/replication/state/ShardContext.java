@@ -241,6 +241,11 @@ public final class ShardContext {
         }
     }
 
+    public boolean isFenced(int id) {
+        BrokerInfo broker = findBroker(id);
+        return broker != null && broker.fenced();
+    }
+
     public @Nullable BrokerInfo findBroker(int id) {
         return image.brokers().get(id);
     }
