@@ -219,7 +219,7 @@ public record PartitionInfo(
                 otherSlots.add(getSlot(brokerId));
             }
         }
-        return otherSlots.size() < getElectionQuorumSize() && !Collections.disjoint(brokerIds, isr);
+        return !Collections.disjoint(brokerIds, isr) && otherSlots.size() < getElectionQuorumSize();
     }
 
     /** Returns whether the replies of running ISR members may end the current election. */
