@@ -22,10 +22,15 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ConfigEntry.ConfigSource;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.quota.ClientQuotaFilter;
 import org.apache.kafka.tools.ConfigCommand;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -34,7 +39,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Log levels, the default retention and connection limits change on a running cluster. */
+/** Log levels, the default retention, connection limits and request quotas change on a running cluster. */
 @Timeout(300)
 class DynamicSettingsIT {
     private static final ConfigResource ALL_BROKERS = new ConfigResource(ConfigResource.Type.BROKER, "");
@@ -135,6 +140,36 @@ class DynamicSettingsIT {
         alterSetting(FIRST_BROKER, "max.connections.per.ip.overrides", null);
         try (Socket accepted = connectSocket()) {
             assertThat(isOpen(accepted)).isTrue();
+        }
+    }
+
+    @Test
+    void requestQuotaThrottlesOnlyItsClient() throws Exception {
+        ClientQuotaEntity entity = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "limited"));
+        clients.createTopic(new NewTopic("throttled", 1, (short) 2).configs(Map.of("retention.ms", "-1")));
+        admin.alterClientQuotas(List.of(new ClientQuotaAlteration(
+                        entity, List.of(new ClientQuotaAlteration.Op("request_percentage", 0.001)))))
+                .all()
+                .get();
+
+        assertThat(admin.describeClientQuotas(ClientQuotaFilter.all())
+                        .entities()
+                        .get())
+                .isEqualTo(Map.of(entity, Map.of("request_percentage", 0.001)));
+        assertThat(measureMaxThrottleMs("limited")).isBetween(1.0, 1_000.0);
+        assertThat(measureMaxThrottleMs("other")).isZero();
+    }
+
+    private static double measureMaxThrottleMs(String clientId) throws Exception {
+        try (KafkaProducer<String, String> producer =
+                clients.createProducer(Map.of("client.id", clientId, "enable.idempotence", false))) {
+            for (int index = 0; index < 2; index++) {
+                producer.send(new ProducerRecord<>("throttled", "value")).get();
+            }
+            return producer.metrics().values().stream()
+                    .filter(metric -> metric.metricName().name().equals("produce-throttle-time-max"))
+                    .mapToDouble(metric -> (double) metric.metricValue())
+                    .sum();
         }
     }
 

@@ -45,7 +45,7 @@ import io.runflat.kafka.produce.ProducerIdApi;
 import io.runflat.kafka.record.Decompressors;
 import io.runflat.kafka.record.RecordReader;
 import io.runflat.kafka.schedule.Workers;
-import io.runflat.kafka.security.ByteQuotas;
+import io.runflat.kafka.security.ClientQuotas;
 import io.runflat.kafka.security.ClientSecurity;
 import io.runflat.kafka.security.ClientSession;
 import io.runflat.kafka.security.ParameterForms;
@@ -131,7 +131,7 @@ public final class KafkaServer implements AutoCloseable {
                 config.security(),
                 shards::getImage,
                 environment.nonceRandom(),
-                new ByteQuotas(environment.heapBytes()),
+                new ClientQuotas(environment.heapBytes()),
                 new ParameterForms(),
                 new TokenIssuers(config.security(), environment.workerLoopFactory()));
         this.producerIds = new ProducerIdApi(config.brokerId(), shards, controller);

@@ -61,6 +61,9 @@ public final class ClusterVersion {
     /** The default retention and the connection limits are dynamic settings. */
     public static final int DYNAMIC_LIMITS = 4;
 
+    /** Adds the quota {@code request_percentage}. */
+    public static final int REQUEST_QUOTAS = 4;
+
     /** Brokers report their load, and the metadata has {@link Placements}. */
     public static final int BALANCING = 4;
 

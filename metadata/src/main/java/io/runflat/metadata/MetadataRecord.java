@@ -264,9 +264,9 @@ public sealed interface MetadataRecord {
     @WireTag(60)
     record BootstrapUser(String name) implements MetadataRecord {}
 
-    /** Adds or replaces a quota, or removes it if {@code bytesPerSecond} is null. */
+    /** Adds or replaces a quota, or removes it if {@code rate} is null. */
     @WireTag(23)
-    record Quota(QuotaKey key, @Nullable Long bytesPerSecond) implements MetadataRecord {}
+    record Quota(QuotaKey key, @Nullable Long rate) implements MetadataRecord {}
 
     /**
      * The {@link io.runflat.common.ClusterTime}. Since {@link ClusterVersion#CLUSTER_TIME}.

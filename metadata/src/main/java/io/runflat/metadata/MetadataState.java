@@ -103,7 +103,7 @@ public final class MetadataState {
             case MetadataRecord.AclRemoval removal -> security.removeAcl(removal.acl());
             case MetadataRecord.Credential change -> security.setCredential(change.key(), change.credential());
             case MetadataRecord.BootstrapUser user -> security.addBootstrapUser(user.name());
-            case MetadataRecord.Quota change -> security.setQuota(change.key(), change.bytesPerSecond());
+            case MetadataRecord.Quota change -> security.setQuota(change.key(), change.rate());
         }
     }
 

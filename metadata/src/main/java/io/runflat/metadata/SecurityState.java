@@ -77,8 +77,8 @@ public final class SecurityState {
         mayLackDeletedUsers = clusterVersion == null || clusterVersion < ClusterVersion.BOOTSTRAP_USERS;
     }
 
-    public void setQuota(QuotaKey key, @Nullable Long bytesPerSecond) {
-        quotas.compute(key, (_, _) -> bytesPerSecond);
+    public void setQuota(QuotaKey key, @Nullable Long rate) {
+        quotas.compute(key, (_, _) -> rate);
         quotasChanged = true;
     }
 

@@ -201,7 +201,7 @@ public final class AdminResources {
                 + key.user().name() + "/" + key.clientId().match() + "/"
                 + key.clientId().name();
         addChange(name);
-        if (!Objects.equals(change.bytesPerSecond(), state.getSecurity().findQuota(key))) {
+        if (!Objects.equals(change.rate(), state.getSecurity().findQuota(key))) {
             addCheck(name);
         }
     }

@@ -16,6 +16,7 @@ import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.SecurityState;
 import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.AclFilter;
+import io.runflat.metadata.security.QuotaKey;
 import io.runflat.metadata.security.ScramCredential;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -195,9 +196,15 @@ public final class SecurityControl {
     public Outcome.Response alterQuotas(AlterQuotasRequest request, ClusterCapacity capacity) {
         return RejectionException.collectOutcomes(request.changesByEntity(), changes -> {
             for (MetadataRecord.Quota change : changes) {
+                if (change.key().type() == QuotaKey.Type.REQUEST_PERCENTAGE
+                        && writer.getState().getClusterVersion() < ClusterVersion.REQUEST_QUOTAS) {
+                    throw new RejectionException(
+                            ControllerError.INVALID_REQUEST,
+                            "request_percentage needs cluster version " + ClusterVersion.REQUEST_QUOTAS);
+                }
                 checkLength("The user name", change.key().user().name(), MAX_CLIENT_NAME_BYTES);
                 checkLength("The client ID", change.key().clientId().name(), MAX_RESOURCE_NAME_BYTES);
-                if (change.bytesPerSecond() != null) {
+                if (change.rate() != null) {
                     reserveElement(
                             "quotas",
                             state.getQuotaKeys(),

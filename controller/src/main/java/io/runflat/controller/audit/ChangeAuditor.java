@@ -16,6 +16,7 @@ import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicSetting;
 import io.runflat.metadata.TopicState;
 import io.runflat.metadata.security.Acl;
+import io.runflat.metadata.security.QuotaKey;
 import io.runflat.metadata.security.ScramCredential;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -86,7 +87,7 @@ public final class ChangeAuditor {
             case MetadataRecord.Credential change ->
                 observeResource("credential", change.key(), () -> describeCredential(change.key()));
             case MetadataRecord.Quota change ->
-                observeResource("quota", change.key(), () -> state.getSecurity().findQuota(change.key()));
+                observeResource("quota", change.key(), () -> describeQuota(change.key()));
             // These only accompany one of the changes above.
             case MetadataRecord.InitialLeaderEpoch _,
                     MetadataRecord.TopicTombstone _,
@@ -101,6 +102,14 @@ public final class ChangeAuditor {
 
     private void observeResource(String type, Object name, Supplier<@Nullable Object> value) {
         changes.computeIfAbsent(List.of(type, name), _ -> new Change(new Resource(type, name, value), value.get()));
+    }
+
+    private @Nullable Object describeQuota(QuotaKey key) {
+        Long rate = state.getSecurity().findQuota(key);
+        if (rate != null && key.type() == QuotaKey.Type.REQUEST_PERCENTAGE) {
+            return key.type().convertToValue(rate);
+        }
+        return rate;
     }
 
     private void observeTopic(String name) {

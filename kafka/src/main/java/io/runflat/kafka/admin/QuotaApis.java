@@ -7,6 +7,7 @@ import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.lifecycle.ControllerChannel;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.metadata.security.QuotaKey;
@@ -35,6 +36,8 @@ import org.apache.kafka.common.requests.DescribeClientQuotasRequest;
 /** DescribeClientQuotas and AlterClientQuotas. */
 public final class QuotaApis implements ApiFamily {
     private static final List<String> ENTITY_TYPES = List.of(ClientQuotaEntity.USER, ClientQuotaEntity.CLIENT_ID);
+
+    private static final double MIN_PERCENTAGE = 0.001;
 
     private final Shards shards;
     private final ControllerChannel controller;
@@ -69,14 +72,14 @@ public final class QuotaApis implements ApiFamily {
             checkEntityTypes(
                     request.components().stream().map(ComponentData::entityType).toList());
             Map<List<EntityData>, EntryData> entries = new LinkedHashMap<>();
-            shards.getImage().security().quotas().forEach((key, bytesPerSecond) -> {
+            shards.getImage().security().quotas().forEach((key, rate) -> {
                 List<EntityData> entity = describeEntity(key);
                 if (matchesFilter(request, entity)) {
                     entries.computeIfAbsent(entity, _ -> new EntryData().setEntity(entity))
                             .values()
                             .add(new DescribeClientQuotasResponseData.ValueData()
                                     .setKey(key.type().getSettingName())
-                                    .setValue(bytesPerSecond.doubleValue()));
+                                    .setValue(key.type().convertToValue(rate)));
                 }
             });
             response.setEntries(List.copyOf(entries.values()));
@@ -135,7 +138,7 @@ public final class QuotaApis implements ApiFamily {
                 () -> context.sendResponse(response));
     }
 
-    private static List<MetadataRecord.Quota> parseChanges(AlterClientQuotasRequestData.EntryData entry) {
+    private List<MetadataRecord.Quota> parseChanges(AlterClientQuotasRequestData.EntryData entry) {
         if (entry.entity().isEmpty()) {
             throw new InvalidRequestException("The entity is empty");
         }
@@ -150,13 +153,28 @@ public final class QuotaApis implements ApiFamily {
             if (changes.stream().anyMatch(change -> change.key().equals(key))) {
                 throw new InvalidRequestException(operation.key() + " is changed twice");
             }
-            if (!operation.remove() && (operation.value() < 1 || operation.value() != Math.rint(operation.value()))) {
-                throw new InvalidRequestException(
-                        operation.key() + "=" + operation.value() + " is not a positive integer");
+            // A controller of release 0.3.0 cannot decode the type.
+            if (key.type() == QuotaKey.Type.REQUEST_PERCENTAGE
+                    && shards.getImage().clusterVersion() < ClusterVersion.REQUEST_QUOTAS) {
+                throw new InvalidRequestException(operation.key() + " needs cluster version "
+                        + ClusterVersion.REQUEST_QUOTAS + "; upgrade every node first");
             }
-            changes.add(new MetadataRecord.Quota(key, operation.remove() ? null : (long) operation.value()));
+            changes.add(new MetadataRecord.Quota(
+                    key, operation.remove() ? null : parseRate(key.type(), operation.value())));
         }
         return changes;
+    }
+
+    private static long parseRate(QuotaKey.Type type, double value) {
+        if (type == QuotaKey.Type.REQUEST_PERCENTAGE) {
+            if (!(value >= MIN_PERCENTAGE && value <= Integer.MAX_VALUE)) {
+                throw new InvalidRequestException(type.getSettingName() + "=" + value + " is not from " + MIN_PERCENTAGE
+                        + " to " + Integer.MAX_VALUE);
+            }
+        } else if (value < 1 || value != Math.rint(value)) {
+            throw new InvalidRequestException(type.getSettingName() + "=" + value + " is not a positive integer");
+        }
+        return Math.round(value * type.getRateUnit());
     }
 
     private static Selector parseSelector(AlterClientQuotasRequestData.EntryData entry, String entityType) {
@@ -174,7 +192,7 @@ public final class QuotaApis implements ApiFamily {
                 .filter(type -> type.getSettingName().equals(settingName))
                 .findFirst()
                 .orElseThrow(() -> new InvalidRequestException("Quota " + settingName
-                        + " is not supported; expected producer_byte_rate or consumer_byte_rate"));
+                        + " is not supported; expected producer_byte_rate, consumer_byte_rate or request_percentage"));
     }
 
     private static void checkEntityTypes(List<String> types) {

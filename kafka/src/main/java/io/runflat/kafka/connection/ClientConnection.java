@@ -34,6 +34,7 @@ public final class ClientConnection {
     private final ConnectionLimits limits;
     private final ClientSession session;
     private final RequestMetrics metrics;
+    private final Workers workers;
     private final Executor loopFlow;
     private final Executor workerFlow;
     private final ClientActivity activity = new ClientActivity();
@@ -72,8 +73,9 @@ public final class ClientConnection {
         this.limits = limits;
         this.session = session;
         this.metrics = metrics;
-        this.loopFlow = limits.workers().createShardFlow(shard.getIndex());
-        this.workerFlow = limits.workers().createFlow(Workers.Kind.REQUEST);
+        this.workers = limits.workers().withCostListener(session::chargeRequestTime);
+        this.loopFlow = workers.createShardFlow(shard.getIndex());
+        this.workerFlow = workers.createFlow(Workers.Kind.REQUEST);
 
         this.heldBatches = new HeldBatchMemory(channel.alloc(), limits.memory());
         this.connectionId = connectionId;
@@ -97,8 +99,9 @@ public final class ClientConnection {
         return limits.memory();
     }
 
+    /** The time of their tasks counts toward the request quota. */
     public Workers getWorkers() {
-        return limits.workers();
+        return workers;
     }
 
     /** Runs tasks on this connection's loop, in fair order with other connections. Thread-safe. */

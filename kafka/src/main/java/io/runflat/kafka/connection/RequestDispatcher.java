@@ -262,6 +262,10 @@ final class RequestDispatcher {
                         frame.readableBytes(),
                         session.getRemainingMuteNanos() > 0,
                         responses.getRequestCount());
+        if (decoded.api().requiresAuthentication()) {
+            session.applyRequestQuota(
+                    Objects.requireNonNullElse(decoded.header().clientId(), ""));
+        }
         QueuedResponse response =
                 new QueuedResponse(connection, decoded.api().key(), requestClass, frame.readableBytes());
         Responder responder = new Responder(connection, decoded.header(), heap, responses, response);

@@ -5,6 +5,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.kafka.codec.BodyWriter;
 import io.runflat.kafka.codec.ResponseEncoder;
 import io.runflat.kafka.codec.ResponseEncoder.MeasuredBody;
+import io.runflat.kafka.codec.ThrottleTimes;
 import io.runflat.kafka.connection.QueuedResponse.Outcome;
 import io.runflat.kafka.memory.RequestHeap;
 import java.util.List;
@@ -89,6 +90,11 @@ final class Responder {
     @Nullable
     MeasuredBody measureBody(ApiMessage response) {
         try {
+            int throttleTimeMs = connection.getSession().getRequestThrottleMs();
+            // ApiVersions is exempt, and may be answered in another version than that of its header.
+            if (throttleTimeMs > 0 && queuedResponse.getApiKey() != ApiKeys.API_VERSIONS) {
+                ThrottleTimes.setThrottleTime(response, header.requestApiVersion(), throttleTimeMs);
+            }
             return MeasuredBody.measureBody(response, header.requestApiVersion());
         } catch (RuntimeException e) {
             closeConnection("cannot encode the response to " + this + ": " + e);
@@ -122,12 +128,18 @@ final class Responder {
             closeConnection(REVOCATION_REASON);
             return;
         }
-        sendFrame(ResponseEncoder.copyFrame(
+        ByteBuf frame = ResponseEncoder.copyFrame(
                 connection.getChannel().alloc(),
                 header.correlationId(),
                 queuedResponse.getApiKey(),
                 header.requestApiVersion(),
-                body));
+                body);
+        int throttleTimeMs = connection.getSession().getRequestThrottleMs();
+        if (throttleTimeMs > 0) {
+            ThrottleTimes.setThrottleTime(
+                    frame, body.length, queuedResponse.getApiKey(), header.requestApiVersion(), throttleTimeMs);
+        }
+        sendFrame(frame);
     }
 
     void sendFrame(ByteBuf frame) {

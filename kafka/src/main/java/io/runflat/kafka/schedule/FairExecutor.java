@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +56,12 @@ public final class FairExecutor {
 
     /** The result never runs a task inline. An idle flow needs no cleanup. */
     public Executor createFlow() {
-        return new Flow();
+        return createFlow(_ -> {});
+    }
+
+    /** {@code costListener} receives the duration of each task in nanoseconds, on the thread that has run it. */
+    public Executor createFlow(LongConsumer costListener) {
+        return new Flow(costListener);
     }
 
     private synchronized @Nullable Runner addTask(Flow flow, Runnable task) {
@@ -79,12 +85,17 @@ public final class FairExecutor {
         /** The first task stays here while it runs. */
         private final ArrayDeque<Runnable> tasks = new ArrayDeque<>(1);
 
+        private final LongConsumer costListener;
         private long costNanos = initialCostNanos;
         /** One more than the tasks that have run since the queue was last empty. */
         private int backlogFactor = 1;
 
         private long deadlineNanos;
         private long sequence;
+
+        Flow(LongConsumer costListener) {
+            this.costListener = costListener;
+        }
 
         @Override
         public void execute(Runnable task) {
@@ -173,6 +184,7 @@ public final class FairExecutor {
         private void finishTask(Flow flow, long costNanos, long nowNanos) {
             // The limit keeps a pause of the process from counting as the task's cost.
             long chargedNanos = Math.min(costNanos, MAX_COST_NANOS);
+            flow.costListener.accept(chargedNanos);
             if (busyTime != null) {
                 busyTime.consumeTokens((double) chargedNanos, nowNanos);
             }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -38,9 +39,10 @@ public final class Workers {
     /** Leaves cores and the collector to the traffic that has a latency goal. */
     private static final int BACKGROUND_PERCENT = 25;
 
-    private final Map<Kind, FairExecutor> executors = new EnumMap<>(Kind.class);
+    private final Map<Kind, FairExecutor> executors;
     private final List<FairExecutor> shardExecutors;
     private final List<FairExecutor> shardBackgroundExecutors;
+    private final LongConsumer costListener;
 
     /**
      * @param loopFactory creates a loop with the given thread name
@@ -48,6 +50,8 @@ public final class Workers {
      *     validation and again for lookups
      */
     public Workers(List<EventLoop> shardLoops, Function<String, EventLoop> loopFactory, int maxBulkThreadCount) {
+        executors = new EnumMap<>(Kind.class);
+        costListener = _ -> {};
         int shardCount = shardLoops.size();
         for (Kind kind : Kind.values()) {
             int threadCount = switch (kind) {
@@ -70,18 +74,30 @@ public final class Workers {
         shardBackgroundExecutors = createShardExecutors(shardLoops, BACKGROUND_PERCENT);
     }
 
+    private Workers(Workers shared, LongConsumer costListener) {
+        this.executors = shared.executors;
+        this.shardExecutors = shared.shardExecutors;
+        this.shardBackgroundExecutors = shared.shardBackgroundExecutors;
+        this.costListener = costListener;
+    }
+
+    /** Returns the same queues, whose new flows report the duration of each task in nanoseconds. */
+    public Workers withCostListener(LongConsumer listener) {
+        return new Workers(this, listener);
+    }
+
     public Executor createFlow(Kind kind) {
-        return Objects.requireNonNull(executors.get(kind)).createFlow();
+        return Objects.requireNonNull(executors.get(kind)).createFlow(costListener);
     }
 
     /** Runs tasks on a shard's loop, in fair order with those of other connections. */
     public Executor createShardFlow(int shardIndex) {
-        return shardExecutors.get(shardIndex).createFlow();
+        return shardExecutors.get(shardIndex).createFlow(costListener);
     }
 
     /** Like {@link #createShardFlow}, but all such flows together get only a part of the loop's time. */
     public Executor createBackgroundFlow(int shardIndex) {
-        return shardBackgroundExecutors.get(shardIndex).createFlow();
+        return shardBackgroundExecutors.get(shardIndex).createFlow(costListener);
     }
 
     private static List<FairExecutor> createShardExecutors(List<EventLoop> loops, int busyPercent) {

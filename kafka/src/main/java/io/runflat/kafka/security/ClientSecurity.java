@@ -21,7 +21,7 @@ public record ClientSecurity(
         SecurityConfig config,
         Supplier<ClusterImage> images,
         RandomGenerator nonceRandom,
-        ByteQuotas quotas,
+        ClientQuotas quotas,
         ParameterForms parameterForms,
         TokenIssuers issuers) {
     public static final String ANONYMOUS = Caller.ANONYMOUS_PRINCIPAL;

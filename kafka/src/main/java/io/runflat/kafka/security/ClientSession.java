@@ -27,6 +27,9 @@ public final class ClientSession {
     /** Bounds the time for which a connection is not read. The remaining delay applies after the next request. */
     private static final long MAX_THROTTLE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
+    /** As in Kafka. It keeps heartbeats within their session timeouts. */
+    private static final long MAX_REQUEST_THROTTLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long NOT_MUTED = Long.MIN_VALUE;
 
     private final ClientSecurity security;
@@ -41,6 +44,9 @@ public final class ClientSession {
     private volatile @Nullable Login login;
     private volatile @Nullable SessionExpiry expiry;
     private volatile @Nullable String principal;
+    /** The request quota of the last request's client ID. */
+    private volatile ClientQuotas.@Nullable Limit requestLimit;
+
     private boolean hasProduced;
     private boolean hasFetched;
     private volatile boolean hasFetchedRecords;
@@ -179,8 +185,42 @@ public final class ClientSession {
      * charged only on the connection's loop.
      */
     public int chargeQuota(QuotaKey.Type type, String clientId, int byteCount) {
-        return (int) TimeUnit.NANOSECONDS.toMillis(
-                byteCount == 0 ? getRemainingMuteNanos() : muteForQuota(type, clientId, byteCount));
+        long throttleNanos = byteCount == 0 ? getRemainingMuteNanos() : muteForQuota(type, clientId, byteCount);
+        return Math.max((int) TimeUnit.NANOSECONDS.toMillis(throttleNanos), getRequestThrottleMs());
+    }
+
+    /**
+     * Selects the request quota for a request that is being dispatched. During its deficit, the connection is muted
+     * after this request. Only on the connection's loop.
+     */
+    public void applyRequestQuota(String clientId) {
+        Map<QuotaKey, Long> quotas = security.images().get().security().quotas();
+        ClientQuotas.Limit limit = !quotas.isEmpty() && security.quotas().hasRequestQuota(quotas)
+                ? findLimit(QuotaKey.Type.REQUEST_PERCENTAGE, clientId)
+                : null;
+        if (!Objects.equals(limit, requestLimit)) {
+            requestLimit = limit;
+        }
+        if (limit != null) {
+            long nowNanos = clock.getMonotonicNanos();
+            long deficitNanos = security.quotas().getBucket(limit, nowNanos).chargeTime(0, nowNanos);
+            muteConnection(
+                    Math.min(deficitNanos, MAX_REQUEST_THROTTLE_NANOS), SessionExpiry.REQUEST_MUTE_BYTES, nowNanos);
+        }
+    }
+
+    /** Charges a task that has run for this connection to its request quota, if it has one. */
+    public void chargeRequestTime(long durationNanos) {
+        ClientQuotas.Limit limit = requestLimit;
+        if (limit != null) {
+            long nowNanos = clock.getMonotonicNanos();
+            security.quotas().getBucket(limit, nowNanos).chargeTime(durationNanos, nowNanos);
+        }
+    }
+
+    /** Returns the {@code throttle_time_ms} of a response, or 0 without a request quota. */
+    public int getRequestThrottleMs() {
+        return requestLimit == null ? 0 : (int) Math.ceilDiv(getRemainingMuteNanos(), TimeUnit.MILLISECONDS.toNanos(1));
     }
 
     /**
@@ -193,14 +233,14 @@ public final class ClientSession {
     public long admitFetch(String clientId) {
         boolean isFirst = !hasFetched;
         hasFetched = true;
-        ByteQuotas.Limit limit = findLimit(QuotaKey.Type.CONSUMER_BYTE_RATE, clientId);
+        ClientQuotas.Limit limit = findLimit(QuotaKey.Type.CONSUMER_BYTE_RATE, clientId);
         if (limit == null) {
             return Long.MAX_VALUE;
         }
         long nowNanos = clock.getMonotonicNanos();
         long deficitNanos = isFirst ? chargeBytes(limit, 0, nowNanos) : 0;
         if (deficitNanos == 0) {
-            return limit.bytesPerSecond();
+            return limit.rate();
         }
         long maxBytes = security.quotas().getBucket(limit, nowNanos).admitFirstFetch(nowNanos);
         fetchBypassedDeficit = maxBytes > 0;
@@ -217,7 +257,7 @@ public final class ClientSession {
      * may pass the deficit; see {@link QuotaBucket#tryAdmitOverdueRequest}. Only on the connection's loop.
      */
     public boolean muteFirstProduce(String clientId, int byteCount, int timeoutMs) {
-        ByteQuotas.Limit limit = hasProduced ? null : findLimit(QuotaKey.Type.PRODUCER_BYTE_RATE, clientId);
+        ClientQuotas.Limit limit = hasProduced ? null : findLimit(QuotaKey.Type.PRODUCER_BYTE_RATE, clientId);
         long waitNanos = 0;
         if (limit != null) {
             long nowNanos = clock.getMonotonicNanos();
@@ -260,7 +300,7 @@ public final class ClientSession {
 
     /** Replaces the reservation if another quota now applies. Returns null if none does. */
     private @Nullable ProduceReservation selectReservation(String clientId) {
-        ByteQuotas.Limit limit = findLimit(QuotaKey.Type.PRODUCER_BYTE_RATE, clientId);
+        ClientQuotas.Limit limit = findLimit(QuotaKey.Type.PRODUCER_BYTE_RATE, clientId);
         if (reservation == null || !reservation.getLimit().equals(limit)) {
             releaseReservation();
             reservation = limit == null ? null : new ProduceReservation(security.quotas(), limit);
@@ -288,7 +328,7 @@ public final class ClientSession {
 
     /** Returns the duration of the mute in nanoseconds. */
     private long muteForQuota(QuotaKey.Type type, String clientId, int byteCount) {
-        ByteQuotas.Limit limit = findLimit(type, clientId);
+        ClientQuotas.Limit limit = findLimit(type, clientId);
         if (limit == null) {
             return 0;
         }
@@ -300,7 +340,7 @@ public final class ClientSession {
         return throttleNanos;
     }
 
-    private long chargeProducedBytes(ByteQuotas.Limit limit, int byteCount, long nowNanos) {
+    private long chargeProducedBytes(ClientQuotas.Limit limit, int byteCount, long nowNanos) {
         QuotaBucket bucket = security.quotas().getBucket(limit, nowNanos);
         if (reservation == null || !reservation.tryConsumeBytes(byteCount)) {
             bucket.chargeBytes(byteCount, nowNanos);
@@ -318,7 +358,7 @@ public final class ClientSession {
                 MAX_THROTTLE_NANOS);
     }
 
-    private long chargeFetchedBytes(ByteQuotas.Limit limit, int byteCount, long nowNanos) {
+    private long chargeFetchedBytes(ClientQuotas.Limit limit, int byteCount, long nowNanos) {
         if (!hasFetchedRecords) {
             hasFetchedRecords = true;
             QuotaBucket bucket = security.quotas().getBucket(limit, nowNanos);
@@ -331,7 +371,7 @@ public final class ClientSession {
         return chargeBytes(limit, byteCount, nowNanos);
     }
 
-    private long chargeBytes(ByteQuotas.Limit limit, int byteCount, long nowNanos) {
+    private long chargeBytes(ClientQuotas.Limit limit, int byteCount, long nowNanos) {
         return Math.min(
                 security.quotas().getBucket(limit, nowNanos).chargeBytes(byteCount, nowNanos), MAX_THROTTLE_NANOS);
     }
@@ -377,10 +417,10 @@ public final class ClientSession {
         return Objects.requireNonNull(principal, "The client is not authenticated");
     }
 
-    private ByteQuotas.@Nullable Limit findLimit(QuotaKey.Type type, String clientId) {
+    private ClientQuotas.@Nullable Limit findLimit(QuotaKey.Type type, String clientId) {
         Map<QuotaKey, Long> quotas = security.images().get().security().quotas();
         return quotas.isEmpty()
                 ? null
-                : ByteQuotas.findLimit(quotas, type, getPrincipal().substring(Acl.USER_PREFIX.length()), clientId);
+                : ClientQuotas.findLimit(quotas, type, getPrincipal().substring(Acl.USER_PREFIX.length()), clientId);
     }
 }

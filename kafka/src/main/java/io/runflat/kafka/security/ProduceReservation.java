@@ -8,20 +8,20 @@ package io.runflat.kafka.security;
 final class ProduceReservation {
     private static final double NANOS_PER_SECOND = 1e9;
 
-    private final ByteQuotas quotas;
-    private final ByteQuotas.Limit limit;
+    private final ClientQuotas quotas;
+    private final ClientQuotas.Limit limit;
     private long reservedBytes;
     private long nextDueNanos;
 
     /** When all of {@link #reservedBytes} are repaid. */
     private long endNanos;
 
-    ProduceReservation(ByteQuotas quotas, ByteQuotas.Limit limit) {
+    ProduceReservation(ClientQuotas quotas, ClientQuotas.Limit limit) {
         this.quotas = quotas;
         this.limit = limit;
     }
 
-    ByteQuotas.Limit getLimit() {
+    ClientQuotas.Limit getLimit() {
         return limit;
     }
 
@@ -64,6 +64,6 @@ final class ProduceReservation {
     }
 
     private long computeStartNanos(long byteCount) {
-        return endNanos - (long) Math.ceil((double) byteCount / limit.bytesPerSecond() * NANOS_PER_SECOND);
+        return endNanos - (long) Math.ceil((double) byteCount / limit.rate() * NANOS_PER_SECOND);
     }
 }

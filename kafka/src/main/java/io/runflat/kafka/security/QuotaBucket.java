@@ -15,12 +15,17 @@ final class QuotaBucket {
     /** Paced requests delay an overdue one by at most this, which is below the rest of a default request timeout. */
     private static final double MAX_PACED_DEFICIT_SECONDS = 10;
 
-    /** In bytes per second. */
+    /**
+     * Request time beyond this is not charged, since a bounded mute may never repay it. Kafka's window has this length.
+     */
+    private static final double MAX_TIME_DEFICIT_SECONDS = 10;
+
+    /** In bytes, or for a request quota in nanoseconds, per second. */
     private final double rate;
 
-    private final TokenBucket allBytes;
+    private final TokenBucket balance;
 
-    /** Limits the requests that bypass the deficit of {@link #allBytes}, to which they are charged too. */
+    /** Limits the requests that bypass the deficit of {@link #balance}, to which they are charged too. */
     private final TokenBucket bypassBytes;
 
     /** When the paced Produce requests are repaid at the guaranteed rate, or the deficit ends if that is earlier. */
@@ -31,23 +36,29 @@ final class QuotaBucket {
     /** The connections whose first Fetch was rejected since the last bypass, and that have received no records yet. */
     private long rejectedFetchCount;
 
-    QuotaBucket(QuotaKey.Type type, long bytesPerSecond, long nowNanos) {
-        this.rate = (double) bytesPerSecond;
+    QuotaBucket(QuotaKey.Type type, long quotaRate, long nowNanos) {
+        this.rate = (double) quotaRate;
         // A client that was idle may use one second of its rate at once.
-        this.allBytes = new TokenBucket(rate, rate, nowNanos);
+        this.balance = new TokenBucket(rate, rate, nowNanos);
         this.bypassBytes = new TokenBucket(
                 type == QuotaKey.Type.CONSUMER_BYTE_RATE ? rate * GUARANTEED_RATE_FRACTION : rate, rate, nowNanos);
         this.pacedDueNanos = nowNanos;
         this.pipelineDueNanos = nowNanos;
     }
 
+    /** For a request quota. Returns the time until the deficit is repaid. */
+    long chargeTime(long durationNanos, long nowNanos) {
+        double maxNanos = balance.getBalance(nowNanos) + MAX_TIME_DEFICIT_SECONDS * rate;
+        return balance.consumeTokens(Math.clamp(maxNanos, 0, (double) durationNanos), nowNanos);
+    }
+
     boolean isFull(long nowNanos) {
-        return allBytes.isFull(nowNanos);
+        return balance.isFull(nowNanos);
     }
 
     /** Returns the time until the deficit is repaid. A negative {@code byteCount} is a refund. */
     long chargeBytes(long byteCount, long nowNanos) {
-        return allBytes.consumeTokens((double) byteCount, nowNanos);
+        return balance.consumeTokens((double) byteCount, nowNanos);
     }
 
     /**
@@ -55,7 +66,7 @@ final class QuotaBucket {
      * {@code wasQueued} for the deficit does not extend the mutes of others beyond their guaranteed rate.
      */
     synchronized long throttleProduce(int byteCount, boolean wasQueued, long nowNanos) {
-        long deficitNanos = allBytes.getWaitNanos(nowNanos);
+        long deficitNanos = balance.getWaitNanos(nowNanos);
         long earlierNanos = Math.max(pacedDueNanos - nowNanos, 0);
         long fullRateNanos = (long) Math.ceil(byteCount / rate * NANOS_PER_SECOND);
         long guaranteedRateNanos = (long) (fullRateNanos / GUARANTEED_RATE_FRACTION);
@@ -84,7 +95,7 @@ final class QuotaBucket {
      * for that.
      */
     synchronized long getPipelineDeficitNanos(long nowNanos) {
-        return Math.clamp(pipelineDueNanos - nowNanos, 0, allBytes.getWaitNanos(nowNanos));
+        return Math.clamp(pipelineDueNanos - nowNanos, 0, balance.getWaitNanos(nowNanos));
     }
 
     /** Counts a request that was pipelined behind a queued first one, in addition to {@link #chargeBytes}. */

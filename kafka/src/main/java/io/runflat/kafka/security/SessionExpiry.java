@@ -15,6 +15,9 @@ final class SessionExpiry {
     /** More than socket buffers hold. A client that never renews its session gets no more after its end. */
     private static final long MAX_LATE_BYTES = 32 << 20;
 
+    /** What a mute by the request quota counts as, so that 32 requests can follow the end, however small they are. */
+    static final int REQUEST_MUTE_BYTES = 1 << 20;
+
     private final Clock clock;
     private final long lifetimeMs;
     private final long endTimeMs;

@@ -4,7 +4,7 @@ import io.runflat.common.WireTag;
 import java.util.Comparator;
 import java.util.Locale;
 
-/** One byte rate limit of the clients that {@code user} and {@code clientId} select. */
+/** One rate limit of the clients that {@code user} and {@code clientId} select. */
 public record QuotaKey(Selector user, Selector clientId, Type type) implements Comparable<QuotaKey> {
     private static final Comparator<Selector> SELECTOR_ORDER =
             Comparator.comparing(Selector::match).thenComparing(Selector::name);
@@ -16,7 +16,20 @@ public record QuotaKey(Selector user, Selector clientId, Type type) implements C
         @WireTag(0)
         PRODUCER_BYTE_RATE,
         @WireTag(1)
-        CONSUMER_BYTE_RATE;
+        CONSUMER_BYTE_RATE,
+        /** Its rate is in nanoseconds of thread time per second. */
+        @WireTag(2)
+        REQUEST_PERCENTAGE;
+
+        /** The stored rate that a value of 1 stands for. */
+        public long getRateUnit() {
+            return this == REQUEST_PERCENTAGE ? 10_000_000 : 1;
+        }
+
+        /** Returns {@code rate} in the unit of Kafka's setting. */
+        public double convertToValue(long rate) {
+            return (double) rate / getRateUnit();
+        }
 
         public String getSettingName() {
             return name().toLowerCase(Locale.ROOT);

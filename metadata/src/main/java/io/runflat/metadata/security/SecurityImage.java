@@ -7,7 +7,7 @@ import java.util.SortedMap;
 /**
  * Immutable. Successive images share each component that did not change, so readers key their caches by reference.
  *
- * @param quotas bytes per second
+ * @param quotas rates per second, in the unit of their {@link QuotaKey.Type}
  * @param deletedUsers the users of which a credential was deleted, whether or not they have one now
  * @param mayLackDeletedUsers whether the cluster was formed by a release that can have dropped deleted users
  */

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The token buckets of one broker, which all connections with the same quota share. Thread-safe. */
-public final class ByteQuotas {
+public final class ClientQuotas {
 
     private static final long CLEANUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -17,15 +17,18 @@ public final class ByteQuotas {
     private static final int MAX_CLIENT_ID_LENGTH = 256;
 
     /** Identifies a bucket. {@code user} and {@code clientId} are empty if {@code key} omits them. */
-    record Limit(QuotaKey key, String user, String clientId, long bytesPerSecond) {}
+    record Limit(QuotaKey key, String user, String clientId, long rate) {}
 
+    private record Summary(Map<QuotaKey, Long> quotas, boolean hasRequestQuota) {}
+
+    private volatile Summary summary = new Summary(Map.of(), false);
     private final ConcurrentHashMap<Limit, QuotaBucket> buckets = new ConcurrentHashMap<>();
 
     private final long maxBucketCount;
     private volatile long nextCleanupNanos = Long.MIN_VALUE;
 
     /** The buckets take up to 1/32 of {@code heapBytes}. Further client IDs of a user share one. */
-    public ByteQuotas(long heapBytes) {
+    public ClientQuotas(long heapBytes) {
         this.maxBucketCount = heapBytes / 32 / BUCKET_HEAP_BYTES;
     }
 
@@ -37,19 +40,33 @@ public final class ByteQuotas {
                         QuotaKey.Selector.create(userMatch, user),
                         QuotaKey.Selector.create(clientMatch, clientId),
                         type);
-                Long bytesPerSecond = quotas.get(key);
-                if (bytesPerSecond != null) {
+                Long rate = quotas.get(key);
+                if (rate != null) {
                     return new Limit(
                             key,
                             userMatch == QuotaKey.Match.OMITTED ? "" : user,
                             clientMatch == QuotaKey.Match.OMITTED
                                     ? ""
                                     : clientId.substring(0, Math.min(clientId.length(), MAX_CLIENT_ID_LENGTH)),
-                            bytesPerSecond);
+                            rate);
                 }
             }
         }
         return null;
+    }
+
+    /**
+     * Takes constant time while {@code quotas} is the same object, so that byte quotas add no lookup to other requests.
+     */
+    @SuppressWarnings("ReferenceEquality") // Images share their unchanged parts.
+    boolean hasRequestQuota(Map<QuotaKey, Long> quotas) {
+        Summary current = summary;
+        if (current.quotas() != quotas) {
+            current = new Summary(
+                    quotas, quotas.keySet().stream().anyMatch(key -> key.type() == QuotaKey.Type.REQUEST_PERCENTAGE));
+            summary = current;
+        }
+        return current.hasRequestQuota();
     }
 
     /** The caller must not retain the result, because a full bucket is evicted. */
@@ -60,7 +77,7 @@ public final class ByteQuotas {
         }
         Limit key = buckets.size() < maxBucketCount || buckets.containsKey(limit)
                 ? limit
-                : new Limit(limit.key(), limit.user(), "", limit.bytesPerSecond());
-        return buckets.computeIfAbsent(key, _ -> new QuotaBucket(limit.key().type(), limit.bytesPerSecond(), nowNanos));
+                : new Limit(limit.key(), limit.user(), "", limit.rate());
+        return buckets.computeIfAbsent(key, _ -> new QuotaBucket(limit.key().type(), limit.rate(), nowNanos));
     }
 }
