@@ -51,6 +51,13 @@ public final class LatencyHistogram {
         return Arrays.stream(counts).mapToLong(LongAdder::sum).toArray();
     }
 
+    /** Returns the number of durations above {@code boundNanos}, which is one of the bounds. */
+    public long countAbove(long boundNanos) {
+        return Arrays.stream(counts, Arrays.binarySearch(BOUNDS_NANOS, boundNanos) + 1, counts.length)
+                .mapToLong(LongAdder::sum)
+                .sum();
+    }
+
     public long getSumNanos() {
         return sumNanos.sum();
     }

@@ -3,6 +3,7 @@ package io.runflat.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
+import io.runflat.local.SystemCommands;
 import io.runflat.local.Waits;
 import io.runflat.local.cluster.ClusterOptions;
 import io.runflat.local.cluster.LocalCluster;
@@ -13,9 +14,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -28,6 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 class OverviewIT {
     private static final String MARKUP = "<img src=x onerror=alert(1)>";
     private static final String CLIENT_ID = MARKUP + "\033[2J";
+    private static final String GROUP_ID = "</td><script>alert(2)</script>";
+    private static final String BROWSER = "chromium";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     static Path directory;
@@ -55,6 +61,11 @@ class OverviewIT {
         clients.createTopic(new NewTopic("busy", Map.of(0, List.of(1, 2, 3), 1, List.of(2, 1, 3))));
         clients.createTopic(new NewTopic("quiet", Map.of(0, List.of(1, 2, 3))));
         clients.produceValues("quiet", JavaClients.createValues(100), Map.of("client.id", "scanner"));
+        try (Admin admin = clients.createAdmin()) {
+            admin.alterConsumerGroupOffsets(GROUP_ID, Map.of(new TopicPartition("quiet", 0), new OffsetAndMetadata(23)))
+                    .all()
+                    .get();
+        }
         cluster.killNode(3);
         producer = clients.createProducer(Map.of("client.id", CLIENT_ID));
         producerThread = Executors.newSingleThreadScheduledExecutor();
@@ -121,6 +132,61 @@ class OverviewIT {
                 .contains("runflat_topic_bytes_total{direction=\"produce\",topic=\"busy\"}")
                 .doesNotContain("onerror", "ANONYMOUS");
         assertThat(broker.sendRequest("GET", "/metrics").body()).contains("onerror", "ANONYMOUS");
+        assertThat(brokerWithAcls.sendRequest("GET", "/overview.json").body())
+                .contains("\"name\":\"busy\"", "\"clients\":null", "\"users\":null")
+                .doesNotContain("onerror", "ANONYMOUS");
+    }
+
+    @Test
+    void overviewHasTheDisksOfEveryRunningBrokerAndTheLag() {
+        JsonObject overview = waitForCompleteOverview();
+
+        assertThat(overview.get("health").getAsString()).isEqualTo("DEGRADED");
+        assertThat(overview.getAsJsonArray("brokers"))
+                .map(element -> element.toString().contains("usableBytes"))
+                .containsExactly(true, true, false);
+        assertThat(overview.getAsJsonObject("lags").get("largest").toString()).contains("\"recordCount\":77");
+        assertThat(broker.sendRequest("GET", "/").headers().firstValue("content-security-policy"))
+                .get()
+                .asString()
+                .startsWith("default-src 'none'");
+    }
+
+    @Test
+    void browserShowsNamesAsTextAndTheKilledBroker() throws Exception {
+        InstalledClients.requireClient(BROWSER, SystemCommands.isInstalled(BROWSER));
+        waitForCompleteOverview();
+
+        // The sandbox does not start as root or in most containers. No host name resolves.
+        try (var browser = new ExternalCommand(
+                directory,
+                BROWSER,
+                List.of("--headless", "--no-sandbox", "--disable-gpu", "--disable-dev-shm-usage", "--no-first-run"),
+                List.of("--disable-background-networking", "--disable-component-update", "--no-proxy-server"),
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+                "--user-data-dir=" + directory.resolve("browser"),
+                List.of("--enable-logging=stderr", "--virtual-time-budget=1000", "--dump-dom"),
+                "http://127.0.0.1:" + broker.port() + "/")) {
+            assertThat(browser.expectExitCode(0).readOutput())
+                    .contains("<title>Runflat: degraded</title>", "<main>", ">Broker 3: down<", ">busy<", ">77<")
+                    .contains(">&lt;img src=x onerror=alert(1)&gt;&lt;U+001B&gt;[2J<")
+                    .contains(">&lt;/td&gt;&lt;script&gt;alert(2)&lt;/script&gt;<")
+                    .containsPattern("<path class=\"series-0\" d=\"M[\\d.]+,[\\d.]+L")
+                    .doesNotContain("NaN", "undefined");
+            assertThat(browser.readErrors())
+                    .as("script errors and violations of the Content-Security-Policy")
+                    .doesNotContain(":CONSOLE");
+        }
+    }
+
+    /** Waits until broker 3 is fenced and the group's coordinator has reported its offset. */
+    private static JsonObject waitForCompleteOverview() {
+        waitUntil("the overview has the fenced broker and the group", () -> {
+            String json = broker.sendRequest("GET", "/overview.json").body();
+            return json.contains("\"state\":\"fenced\"") && json.contains("\"groupCount\":1");
+        });
+        return OperatorCommands.parseJson(
+                broker.sendRequest("GET", "/overview.json").body());
     }
 
     private static String getBusiestName(JsonObject traffic, String ranking) {

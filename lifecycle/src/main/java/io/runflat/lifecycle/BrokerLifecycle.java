@@ -24,8 +24,10 @@ import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +71,7 @@ public final class BrokerLifecycle {
     private final GracefulShutdown shutdown;
     private final PeerMonitor peerMonitor;
     private final ControllerProber controllerProber;
+    private final Map<Integer, ControllerStatus> controllerStatuses = new ConcurrentHashMap<>();
     private Phase phase = Phase.LOADING_METADATA;
     private List<DirectoryHealth> reportedHealths = List.of();
     private long startupMs;
@@ -124,6 +127,11 @@ public final class BrokerLifecycle {
 
     public PeerMonitor getPeerMonitor() {
         return peerMonitor;
+    }
+
+    /** Returns null while that controller is not connected. */
+    public @Nullable ControllerStatus findControllerStatus(int nodeId) {
+        return controllerStatuses.get(nodeId);
     }
 
     public WallClocks getWallClocks() {
@@ -274,6 +282,7 @@ public final class BrokerLifecycle {
 
         @Override
         public void onControllerStatus(int nodeId, @Nullable ControllerStatus status) {
+            controllerStatuses.compute(nodeId, (_, _) -> status);
             ControllerStatus.ClockReading reading = status == null ? null : status.clockReading();
             if (reading != null) {
                 wallClocks.addReading("controller-" + nodeId, reading.wallClockMs(), reading.requestTimeNanos());

@@ -213,7 +213,8 @@ final class ClusterConnection implements AutoCloseable {
 
     /** The result lacks the brokers that cannot be reached. */
     Map<Integer, BrokerActivity> readBrokerActivities(Collection<BrokerInfo> brokers) {
-        return BrokerQuery.createActivityQuery(new BrokerActivity.Request()).queryBrokers(brokers, loop, transport);
+        return BrokerQuery.createActivityQuery(new BrokerActivity.Request(/* maxOffsetCount= */ 0))
+                .queryBrokers(brokers, loop, transport);
     }
 
     /** Deletes the setting if {@code value} is null. */

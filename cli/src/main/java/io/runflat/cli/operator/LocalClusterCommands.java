@@ -2,15 +2,18 @@ package io.runflat.cli.operator;
 
 import io.runflat.local.CommandException;
 import io.runflat.local.ConsoleCommand;
+import io.runflat.local.Units;
 import io.runflat.local.cluster.ClusterLayout;
 import io.runflat.local.cluster.ClusterOptions;
 import io.runflat.local.cluster.LocalCluster;
+import io.runflat.local.cluster.Node;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -69,6 +72,7 @@ public final class LocalClusterCommands {
     public static final class Start extends ConsoleCommand {
         private static final int DEFAULT_NODE_COUNT = 3;
         private static final int DEFAULT_BASE_PORT = 9092;
+        private static final int MAX_PORT = 65_535;
 
         @Mixin
         DirectoryOption directoryOption;
@@ -86,6 +90,13 @@ public final class LocalClusterCommands {
                         "First of 2 x brokers + controllers consecutive ports; 0 selects free ones (default: 9092).")
         Optional<Integer> basePort = Optional.empty();
 
+        @Option(
+                names = "--overview-port",
+                paramLabel = "P",
+                description =
+                        "Serve the overview page and the metrics of broker 1 on this port, of broker 2 on the next, and so on.")
+        Optional<Integer> overviewPort = Optional.empty();
+
         @Option(names = "--node-property", paramLabel = "KEY=VALUE", description = "Extra property for every node.")
         Map<String, String> nodeProperties = new LinkedHashMap<>();
 
@@ -95,10 +106,11 @@ public final class LocalClusterCommands {
         @Override
         protected int runCommand(PrintWriter out) {
             Optional<ClusterLayout> existing = ClusterLayout.loadLayout(directoryOption.directory);
+            int totalBrokerCount = brokerCount
+                    .or(() -> existing.map(ClusterLayout::brokerCount))
+                    .orElse(DEFAULT_NODE_COUNT);
             ClusterOptions options = new ClusterOptions(directoryOption.directory)
-                    .setBrokerCount(brokerCount
-                            .or(() -> existing.map(ClusterLayout::brokerCount))
-                            .orElse(DEFAULT_NODE_COUNT))
+                    .setBrokerCount(totalBrokerCount)
                     .setControllerCount(controllerCount
                             .or(() -> existing.map(ClusterLayout::controllerCount))
                             .orElse(DEFAULT_NODE_COUNT))
@@ -107,13 +119,24 @@ public final class LocalClusterCommands {
                     .setFaultInjection(hasFaultInjection)
                     .useDirectoryStore()
                     .setDetached(true);
+            overviewPort.ifPresent(port -> addMetricsListeners(options, totalBrokerCount, port));
             nodeProperties.forEach(options::setProperty);
             LocalCluster cluster = LocalCluster.openCluster(options);
             out.println("Starting the cluster in " + cluster.getDirectory());
             cluster.startAllNodes();
             describeNodes(cluster).forEach(out::println);
+            overviewPort.ifPresent(
+                    port -> out.println("Overview page, unless broker 1 was already running without it: http://"
+                            + Node.HOST + ":" + port + "/"));
             out.println(cluster.getBootstrapServers());
             return ExitCode.OK;
+        }
+
+        private static void addMetricsListeners(ClusterOptions options, int brokerCount, int firstPort) {
+            Units.checkRange("--overview-port", firstPort, 1, MAX_PORT + 1L - brokerCount);
+            IntStream.range(0, brokerCount)
+                    .forEach(index -> options.setProperty(
+                            node -> node.id() == index + 1, "metrics.listener", Node.HOST + ":" + (firstPort + index)));
         }
     }
 

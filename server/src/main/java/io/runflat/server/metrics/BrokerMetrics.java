@@ -161,11 +161,19 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
     }
 
     /** A directory that could not be opened counts as failed. */
-    private void collectDirectoryMetrics(Scrape scrape, Path path) {
-        Optional<DataDirectory> directory = node.getDirectories().stream()
+    static DirectoryHealth getDirectoryHealth(BrokerNode node, Path path) {
+        return findDirectory(node, path).map(DataDirectory::getHealth).orElse(DirectoryHealth.FAILED);
+    }
+
+    private static Optional<DataDirectory> findDirectory(BrokerNode node, Path path) {
+        return node.getDirectories().stream()
                 .filter(candidate -> candidate.getPath().equals(path))
                 .findFirst();
-        DirectoryHealth health = directory.map(DataDirectory::getHealth).orElse(DirectoryHealth.FAILED);
+    }
+
+    private void collectDirectoryMetrics(Scrape scrape, Path path) {
+        Optional<DataDirectory> directory = findDirectory(node, path);
+        DirectoryHealth health = getDirectoryHealth(node, path);
         for (DirectoryHealth state : DirectoryHealth.values()) {
             scrape.addFlag(Metric.DIRECTORY_STATE, state == health, path, state);
         }

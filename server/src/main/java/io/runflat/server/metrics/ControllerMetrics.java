@@ -48,7 +48,8 @@ record ControllerMetrics(Controller controller, EventLoop loop) implements Metri
         scrape.addValue(Metric.CONTROLLER_TERM, status.term());
         scrape.addValue(Metric.METADATA_VERSION, status.metadataVersion());
         if (isActive) {
-            scrape.queryLoop(
+            scrape.getQueries()
+                    .queryLoop(
                             loop,
                             () -> new ClusterSample(
                                     controller.getImage(),

@@ -1,5 +1,6 @@
 package io.runflat.server.metrics;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -19,8 +20,10 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.runflat.common.EventLoop;
 import io.runflat.common.ScheduledTask;
+import io.runflat.server.overview.PageFile;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
@@ -41,13 +44,19 @@ final class HttpEndpoint {
     private final Supplier<CompletableFuture<byte[]>> metrics;
     private final Supplier<Optional<String>> livenessProblem;
     private final Supplier<Optional<String>> readinessProblem;
+    private final Map<String, PageFile> pageFiles;
+    private final Supplier<Optional<CompletableFuture<byte[]>>> overview;
     private final SequencedSet<Channel> channels = new LinkedHashSet<>();
 
     HttpEndpoint(
             EventLoop loop,
             Supplier<CompletableFuture<byte[]>> metrics,
             Supplier<Optional<String>> livenessProblem,
-            Supplier<Optional<String>> readinessProblem) {
+            Supplier<Optional<String>> readinessProblem,
+            Map<String, PageFile> pageFiles,
+            Supplier<Optional<CompletableFuture<byte[]>>> overview) {
+        this.pageFiles = pageFiles;
+        this.overview = overview;
         this.loop = loop;
         this.metrics = metrics;
         this.livenessProblem = livenessProblem;
@@ -76,20 +85,41 @@ final class HttpEndpoint {
         } else if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
             sendText(channel, HttpResponseStatus.METHOD_NOT_ALLOWED, "Expected the method GET or HEAD");
         } else {
-            switch (new QueryStringDecoder(request.uri()).rawPath()) {
-                case "/metrics" -> sendMetrics(channel);
+            String path = new QueryStringDecoder(request.uri()).rawPath();
+            switch (path) {
+                case "/metrics" -> sendCollection(channel, metrics.get(), PrometheusTextFormatWriter.CONTENT_TYPE);
                 case "/live" -> sendProbeResult(channel, livenessProblem.get());
                 case "/ready" -> sendProbeResult(channel, readinessProblem.get());
-                default ->
-                    sendText(channel, HttpResponseStatus.NOT_FOUND, "Expected the path /metrics, /live or /ready");
+                default -> sendPage(channel, path);
             }
         }
     }
 
-    private void sendMetrics(Channel channel) {
-        var _ = metrics.get().whenComplete((text, error) -> {
+    private void sendPage(Channel channel, String path) {
+        PageFile file = pageFiles.get(path);
+        if (file != null) {
+            sendResponse(
+                    channel,
+                    HttpResponseStatus.OK,
+                    file.contentType(),
+                    file.content().duplicate());
+        } else if (path.equals("/overview.json") && !pageFiles.isEmpty()) {
+            overview.get()
+                    .ifPresentOrElse(
+                            json -> sendCollection(channel, json, "application/json"),
+                            () -> sendText(channel, HttpResponseStatus.SERVICE_UNAVAILABLE, "The broker is starting"));
+        } else {
+            sendText(
+                    channel,
+                    HttpResponseStatus.NOT_FOUND,
+                    "Expected the path /metrics, /live or /ready, or on a broker / for the overview page");
+        }
+    }
+
+    private static void sendCollection(Channel channel, CompletableFuture<byte[]> collection, String contentType) {
+        var _ = collection.whenComplete((body, error) -> {
             if (error == null) {
-                sendResponse(channel, HttpResponseStatus.OK, PrometheusTextFormatWriter.CONTENT_TYPE, text);
+                sendResponse(channel, HttpResponseStatus.OK, contentType, Unpooled.wrappedBuffer(body));
             } else {
                 LOG.error("Cannot collect the metrics; report this as a bug", error);
                 sendText(
@@ -108,17 +138,22 @@ final class HttpEndpoint {
     }
 
     private static void sendText(Channel channel, HttpResponseStatus status, String line) {
-        sendResponse(channel, status, "text/plain; charset=utf-8", (line + "\n").getBytes(StandardCharsets.UTF_8));
+        sendResponse(
+                channel,
+                status,
+                "text/plain; charset=utf-8",
+                Unpooled.copiedBuffer(line + "\n", StandardCharsets.UTF_8));
     }
 
-    private static void sendResponse(Channel channel, HttpResponseStatus status, String contentType, byte[] body) {
-        FullHttpResponse response =
-                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+    private static void sendResponse(Channel channel, HttpResponseStatus status, String contentType, ByteBuf body) {
+        FullHttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, contentType)
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes())
                 .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
                 .set(HttpHeaderNames.ALLOW, "GET, HEAD")
+                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, PageFile.CONTENT_SECURITY_POLICY)
                 .set("x-content-type-options", "nosniff");
         var _ = channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
     }

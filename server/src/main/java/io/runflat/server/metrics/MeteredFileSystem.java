@@ -1,27 +1,30 @@
 package io.runflat.server.metrics;
 
 import io.runflat.common.Clock;
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.EventLoop;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
 import io.runflat.common.file.FileSystem.OpenMode;
 import io.runflat.common.file.ForwardingFileSystem;
+import io.runflat.server.status.BrokerActivity;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Times the operations on one data directory. Thread-safe. */
-final class MeteredFileSystem extends ForwardingFileSystem implements MetricSource {
+public final class MeteredFileSystem extends ForwardingFileSystem implements MetricSource {
     private static final long SPACE_POLL_INTERVAL_MS = 5_000;
+    private static final long MIN_STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private interface FileOperation<T> {
         T run() throws IOException;
     }
-
-    private record VolumeSpace(long usableBytes, long totalBytes) {}
 
     private final Path directory;
     private final OperationMeter walWrites;
@@ -29,9 +32,9 @@ final class MeteredFileSystem extends ForwardingFileSystem implements MetricSour
     private final OperationMeter syncs;
     private final OperationMeter reads;
     private final OperationMeter metadataOperations;
-    private volatile @Nullable VolumeSpace space;
+    private volatile BrokerActivity.@Nullable Space space;
 
-    MeteredFileSystem(FileSystem delegate, Path directory, Clock clock) {
+    public MeteredFileSystem(FileSystem delegate, Path directory, Clock clock) {
         super(delegate);
         this.directory = directory;
         walWrites = new OperationMeter(clock);
@@ -42,9 +45,29 @@ final class MeteredFileSystem extends ForwardingFileSystem implements MetricSour
     }
 
     /** {@code loop} blocks while the disk does. */
-    void startSpacePolling(EventLoop loop) {
+    public void startSpacePolling(EventLoop loop) {
         loop.execute(this::pollSpace);
         loop.schedulePeriodic(SPACE_POLL_INTERVAL_MS, this::pollSpace);
+    }
+
+    Path getDirectory() {
+        return directory;
+    }
+
+    BrokerActivity.Disk describeDisk(DirectoryHealth health) {
+        List<OperationMeter> meters = List.of(walWrites, writes, syncs, reads, metadataOperations);
+        return new BrokerActivity.Disk(
+                directory.toString(),
+                health,
+                space,
+                TimeUnit.NANOSECONDS.toMillis(meters.stream()
+                        .mapToLong(OperationMeter::getOldestAgeNanos)
+                        .max()
+                        .orElseThrow()),
+                meters.stream()
+                        .mapToLong(meter -> meter.getLatencies().countAbove(MIN_STALL_NANOS))
+                        .sum(),
+                Arrays.stream(walWrites.getLatencies().getCounts()).boxed().toList());
     }
 
     @Override
@@ -62,10 +85,10 @@ final class MeteredFileSystem extends ForwardingFileSystem implements MetricSour
         Map.of("wal_write", walWrites, "write", writes, "read", reads)
                 .forEach((operation, meter) -> scrape.addValue(
                         Metric.DISK_TRANSFERRED_BYTES_TOTAL, meter.getByteCount(), directory, operation));
-        VolumeSpace lastSpace = space;
+        BrokerActivity.Space lastSpace = space;
         if (lastSpace != null) {
             scrape.addValue(Metric.DISK_USABLE_BYTES, lastSpace.usableBytes(), directory);
-            scrape.addValue(Metric.DISK_CAPACITY_BYTES, lastSpace.totalBytes(), directory);
+            scrape.addValue(Metric.DISK_CAPACITY_BYTES, lastSpace.capacityBytes(), directory);
         }
     }
 
@@ -82,6 +105,10 @@ final class MeteredFileSystem extends ForwardingFileSystem implements MetricSour
             super.createDirectories(path);
             return true;
         });
+        if (path.equals(directory)) {
+            // The first poll may have preceded the directory.
+            pollSpace();
+        }
     }
 
     @Override
@@ -120,7 +147,7 @@ final class MeteredFileSystem extends ForwardingFileSystem implements MetricSour
 
     private void pollSpace() {
         try {
-            space = new VolumeSpace(getUsableBytes(directory), getTotalBytes(directory));
+            space = new BrokerActivity.Space(getUsableBytes(directory), getTotalBytes(directory));
         } catch (IOException _) {
             // The directory does not exist yet, or it has failed, which its state reports.
             space = null;

@@ -7,21 +7,26 @@ import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.RecordStage;
 import io.runflat.common.StageLatencies;
-import io.runflat.common.file.FileSystem;
 import io.runflat.control.log.MetadataLog;
 import io.runflat.controller.Controller;
 import io.runflat.kafka.KafkaServer;
 import io.runflat.server.config.NodeConfig;
+import io.runflat.server.config.Role;
 import io.runflat.server.node.BrokerNode;
+import io.runflat.server.overview.OverviewCollector;
+import io.runflat.server.overview.PageFile;
+import io.runflat.transport.Transport;
 import io.runflat.transport.netty.NettyEventLoop;
 import io.runflat.transport.netty.SocketListener;
 import io.runflat.transport.netty.ThreadEventLoop;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +39,7 @@ public final class NodeMonitor {
     private final MetricsCollector collector = new MetricsCollector(ThreadEventLoop.start("metrics-collector"));
     private final List<EventLoopMonitor> loopMonitors = new CopyOnWriteArrayList<>();
     private volatile Supplier<Optional<String>> roleReadinessProblem = Optional::empty;
+    private volatile @Nullable OverviewCollector overview;
     private volatile boolean hasStarted;
     private volatile boolean isShuttingDown;
 
@@ -47,10 +53,16 @@ public final class NodeMonitor {
     /** @throws IOException if the port cannot be bound */
     public void bindListener() throws IOException {
         NettyEventLoop loop = NettyEventLoop.start("metrics-http");
-        HttpEndpoint http =
-                new HttpEndpoint(loop, collector::collectText, this::findLivenessProblem, this::findReadinessProblem);
+        boolean isBroker = config.getRole() == Role.BROKER;
+        HttpEndpoint http = new HttpEndpoint(
+                loop,
+                collector::collectText,
+                this::findLivenessProblem,
+                this::findReadinessProblem,
+                isBroker ? PageFile.loadFiles() : Map.of(),
+                this::collectOverview);
         SocketListener.bind(endpoint, loop, List.of(loop), ByteBufAllocator.DEFAULT, http::acceptChannel);
-        LOG.info("Serving /metrics, /live and /ready at http://{}", endpoint);
+        LOG.info("Serving {}/metrics, /live and /ready at http://{}", isBroker ? "the overview page, " : "", endpoint);
     }
 
     public void markStarted() {
@@ -86,7 +98,8 @@ public final class NodeMonitor {
         }
     }
 
-    public void addBroker(BrokerNode node, KafkaServer kafkaServer) {
+    public void addBroker(BrokerNode node, KafkaServer kafkaServer, Transport transport) {
+        overview = new OverviewCollector(config, node.getLifecycle(), transport);
         BrokerMetrics metrics = new BrokerMetrics(config, node, kafkaServer);
         roleReadinessProblem = metrics::findReadinessProblem;
         collector.addSource(metrics);
@@ -101,18 +114,19 @@ public final class NodeMonitor {
         collector.addSource(metrics);
     }
 
-    public FileSystem decorateFileSystem(FileSystem fileSystem, Path dataDirectory) {
-        MeteredFileSystem metered = new MeteredFileSystem(fileSystem, dataDirectory, Clock.SYSTEM);
-        metered.startSpacePolling(
-                ThreadEventLoop.start("disk-" + config.getDirectories().indexOf(dataDirectory) + "-space"));
-        collector.addSource(metered);
-        return metered;
+    public void addDisk(MeteredFileSystem disk) {
+        collector.addSource(disk);
     }
 
     public MetadataLog decorateLog(MetadataLog log) {
         MeteredMetadataLog metered = new MeteredMetadataLog(log, Clock.SYSTEM);
         collector.addSource(metered);
         return metered;
+    }
+
+    /** Empty until a broker has joined the cluster. */
+    private Optional<CompletableFuture<byte[]>> collectOverview() {
+        return Optional.ofNullable(hasStarted ? overview : null).map(OverviewCollector::collectJson);
     }
 
     private Optional<String> findLivenessProblem() {

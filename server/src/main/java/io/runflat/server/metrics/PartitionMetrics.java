@@ -24,7 +24,9 @@ record PartitionMetrics(Shards shards, GroupCoordinators groups, int maxSeriesCo
         collectGroupOffsets(scrape);
         List<ReplicaSample> replicas = new ArrayList<>();
         for (Shard shard : shards.getShards()) {
-            scrape.queryLoop(shard.getLoop(), () -> listReplicas(shard)).ifPresent(replicas::addAll);
+            scrape.getQueries()
+                    .queryLoop(shard.getLoop(), () -> listReplicas(shard))
+                    .ifPresent(replicas::addAll);
         }
         for (ReplicaSample leader : scrape.limitSeries(
                 replicas.stream().filter(ReplicaSample::isLeader).toList(), maxSeriesCount)) {
@@ -38,13 +40,8 @@ record PartitionMetrics(Shards shards, GroupCoordinators groups, int maxSeriesCo
     }
 
     private void collectGroupOffsets(Scrape scrape) {
-        List<GroupPosition> positions = new ArrayList<>();
-        for (Shard shard : shards.getShards()) {
-            // One more than the limit shows that it was exceeded.
-            int remainingCount = maxSeriesCount + 1 - positions.size();
-            scrape.queryLoop(shard.getLoop(), () -> groups.listPositions(shard, remainingCount))
-                    .ifPresent(positions::addAll);
-        }
+        List<GroupPosition> positions =
+                new OffsetReader(shards, groups).listPositions(scrape.getQueries(), maxSeriesCount);
         ClusterImage image = shards.getImage();
         for (GroupPosition position : scrape.limitSeries(positions, maxSeriesCount)) {
             TopicInfo topic = image.topics().get(position.partitionId().topicId());

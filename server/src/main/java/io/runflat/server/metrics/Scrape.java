@@ -12,7 +12,6 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricMetadata;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.runflat.common.Digests;
-import io.runflat.common.EventLoop;
 import io.runflat.common.LatencyHistogram;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -23,10 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
@@ -37,14 +32,13 @@ final class Scrape {
     private static final int MAX_LABEL_LENGTH = 255;
 
     private static final int LABEL_DIGEST_BYTES = 16;
-    private static final long LOOP_TIMEOUT_MS = 1_000;
     private static final double[] BUCKET_BOUNDS_SECONDS = DoubleStream.concat(
                     Arrays.stream(LatencyHistogram.getBoundsNanos()).mapToDouble(Scrape::toSeconds),
                     DoubleStream.of(Double.POSITIVE_INFINITY))
             .toArray();
 
     private final Map<Metric, Map<Labels, DataPointSnapshot>> samples = new EnumMap<>(Metric.class);
-    private boolean hasTimedOut;
+    private final LoopQueries queries = new LoopQueries();
     private boolean hasReachedLimit;
 
     static double toSeconds(long nanos) {
@@ -100,20 +94,12 @@ final class Scrape {
         return series.subList(0, Math.min(series.size(), maxCount));
     }
 
-    /** Runs {@code query} on {@code loop}. After one loop has timed out, this scrape waits for no other. */
-    <T> Optional<T> queryLoop(EventLoop loop, Supplier<T> query) {
-        if (hasTimedOut) {
-            return Optional.empty();
-        }
-        Optional<T> result = CompletableFuture.supplyAsync(() -> Optional.of(query.get()), loop)
-                .completeOnTimeout(Optional.empty(), LOOP_TIMEOUT_MS, TimeUnit.MILLISECONDS)
-                .join();
-        hasTimedOut = result.isEmpty();
-        return result;
+    LoopQueries getQueries() {
+        return queries;
     }
 
     List<MetricSnapshot> createSnapshots() {
-        addFlag(Metric.SCRAPE_INCOMPLETE, hasTimedOut, "timeout");
+        addFlag(Metric.SCRAPE_INCOMPLETE, queries.hasTimedOut(), "timeout");
         addFlag(Metric.SCRAPE_INCOMPLETE, hasReachedLimit, "series_limit");
         return samples.entrySet().stream()
                 .map(entry -> createSnapshot(entry.getKey(), entry.getValue().values()))

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.runflat.common.Clock;
 import io.runflat.common.Endpoint;
+import io.runflat.common.file.FileSystem;
 import io.runflat.kafka.KafkaEnvironment;
 import io.runflat.kafka.KafkaServer;
 import io.runflat.kafka.connection.RequestMetrics;
@@ -18,6 +19,7 @@ import io.runflat.objectstore.PooledObjectStore;
 import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.server.config.NodeConfig;
 import io.runflat.server.metrics.ActivityReporter;
+import io.runflat.server.metrics.MeteredFileSystem;
 import io.runflat.server.node.BrokerEnvironment;
 import io.runflat.server.node.BrokerNode;
 import io.runflat.server.node.BrokerNodeConfig;
@@ -79,7 +81,9 @@ final class BrokerProcess extends NodeProcess {
 
     @Override
     void startNode() throws IOException {
-        BrokerNode node = openNode();
+        List<MeteredFileSystem> fileSystems =
+                config.getDirectories().stream().map(this::createFileSystem).toList();
+        BrokerNode node = openNode(fileSystems);
         KafkaServer kafkaServer = new KafkaServer(
                 config.createKafkaServerConfig(),
                 node.getShards(),
@@ -99,12 +103,12 @@ final class BrokerProcess extends NodeProcess {
                 .getPeerMonitor()
                 .setClientBytesSupplier(() -> requests.getProducedBytes() + requests.getFetchedBytes());
         node.getLifecycle().getPeerMonitor().setShardCpuSupplier(shardLoops.getFirst()::getMeanGroupCpuNanos);
-        new ActivityReporter(node, kafkaServer).registerService(transport, controlLoop);
+        new ActivityReporter(node, kafkaServer, fileSystems).registerService(transport, controlLoop);
         Components started = new Components(node, kafkaServer);
         monitor.ifPresent(metrics -> {
             metrics.addAllocator("log", logAllocator);
             metrics.addRecordStages(shardLoops);
-            metrics.addBroker(node, kafkaServer);
+            metrics.addBroker(node, kafkaServer, transport);
         });
         ConnectionCounter connections =
                 new ConnectionCounter(config.getSecurity().getClientConfig().limits(), Clock.SYSTEM);
@@ -171,7 +175,7 @@ final class BrokerProcess extends NodeProcess {
         }
     }
 
-    private BrokerNode openNode() throws IOException {
+    private BrokerNode openNode(List<MeteredFileSystem> fileSystems) throws IOException {
         BrokerEnvironment environment = new BrokerEnvironment(
                 controlLoop,
                 List.copyOf(shardLoops),
@@ -182,7 +186,7 @@ final class BrokerProcess extends NodeProcess {
                         new SecureRandom().nextLong()),
                 ThreadEventLoop.start("group-assignor"),
                 IntStream.range(0, config.getDirectories().size())
-                        .mapToObj(this::createDisk)
+                        .mapToObj(index -> createDisk(index, fileSystems.get(index)))
                         .toList(),
                 config.findObjectStore().map(this::createRemoteStorage).orElse(null),
                 transport,
@@ -211,7 +215,7 @@ final class BrokerProcess extends NodeProcess {
                 new SecureRandom());
     }
 
-    private BrokerEnvironment.Disk createDisk(int index) {
+    private BrokerEnvironment.Disk createDisk(int index, FileSystem fileSystem) {
         Path path = config.getDirectories().get(index);
         String prefix = "disk-" + index + "-";
         IoLoops loops = new IoLoops(
@@ -223,10 +227,7 @@ final class BrokerProcess extends NodeProcess {
                 .completeOnTimeout(0L, VOLUME_QUERY_TIMEOUT_MS, TimeUnit.MILLISECONDS)
                 .join();
         return new BrokerEnvironment.Disk(
-                path,
-                config.createStorageConfig(Math.min(volumeBytes, host.maxVolumeBytes())),
-                createFileSystem(path),
-                loops);
+                path, config.createStorageConfig(Math.min(volumeBytes, host.maxVolumeBytes())), fileSystem, loops);
     }
 
     /** Before its first metadata the broker would report an empty cluster, so clients must try another one. */

@@ -1,10 +1,12 @@
 package io.runflat.server.process;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.runflat.common.Clock;
 import io.runflat.common.file.FileSystem;
 import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.server.config.NodeConfig;
 import io.runflat.server.fault.FaultInjector;
+import io.runflat.server.metrics.MeteredFileSystem;
 import io.runflat.server.metrics.NodeMonitor;
 import io.runflat.storage.file.LocalFileSystem;
 import io.runflat.transport.netty.FatalErrors;
@@ -100,13 +102,17 @@ public abstract sealed class NodeProcess permits BrokerProcess, ControllerProces
         return loop;
     }
 
-    final FileSystem createFileSystem(Path dataDirectory) {
+    final MeteredFileSystem createFileSystem(Path dataDirectory) {
         FileSystem local = new LocalFileSystem();
         FileSystem faulty = faultInjector
                 .map(injector -> injector.decorateFileSystem(local, dataDirectory))
                 .orElse(local);
-        return monitor.map(metrics -> metrics.decorateFileSystem(faulty, dataDirectory))
-                .orElse(faulty);
+        // A broker without a metrics listener also reports its disks, for the overview page of another.
+        MeteredFileSystem metered = new MeteredFileSystem(faulty, dataDirectory, Clock.SYSTEM);
+        metered.startSpacePolling(
+                ThreadEventLoop.start("disk-" + config.getDirectories().indexOf(dataDirectory) + "-space"));
+        monitor.ifPresent(metrics -> metrics.addDisk(metered));
+        return metered;
     }
 
     final ControllerChannel decorateChannel(ControllerChannel channel) {

@@ -61,7 +61,8 @@ class MetricsCollectorTest {
     void blockedLoopLeavesTheRestOfTheScrape() {
         EventLoop stoppedLoop = new ManualLoop(Clock.SYSTEM, new ArrayList<>());
         assertThat(collectLines(scrape -> {
-                    assertThat(scrape.queryLoop(stoppedLoop, () -> 1)).isEmpty();
+                    assertThat(scrape.getQueries().queryLoop(stoppedLoop, () -> 1))
+                            .isEmpty();
                     scrape.addFlag(Metric.READY, true);
                 }))
                 .contains("runflat_ready 1.0", "runflat_scrape_incomplete{reason=\"timeout\"} 1.0");

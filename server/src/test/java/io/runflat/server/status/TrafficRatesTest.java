@@ -60,6 +60,15 @@ class TrafficRatesTest {
                         .collect(Collectors.toMap(Map.Entry::getKey, entry -> new ByteCounts(entry.getValue(), 0))),
                 ByteCounts.ZERO,
                 new ByteCounts(totalBytes, 0));
-        return new BrokerActivity(processId, timeMs, new TrafficSnapshot(counters, counters, counters));
+        return new BrokerActivity(
+                processId,
+                timeMs,
+                new TrafficSnapshot(counters, counters, counters),
+                List.of(),
+                0,
+                List.of(),
+                new BrokerActivity.Backfill(0, 0, 0, 0L),
+                null,
+                null);
     }
 }
