@@ -16,4 +16,15 @@ The first version counted from the request, so a slow response could put the clo
 **A case remains.** If the client replaces that connection meanwhile, the new one carries no request, and its broker cannot tell it from an idle producer's. One of ten copiers hung that way in the second round of the final version.
 The first version had no hang in eight rounds, but does not cover it either. The restarts of all nodes, repeated once with the same seed, left none of 24 producers hanging.
 
-**The close costs more than a reconnect.** A tester showed that each one raises librdkafka's reconnect backoff, so a producer that always waits there has commits of up to 6.8 s from about its seventh transaction. The close should depend on a broker having been fenced.
+**The close costs more than a reconnect.** A tester showed that each one raises librdkafka's reconnect backoff, so a producer that always waits there has commits of up to 6.8 s from about its seventh transaction.
+The close now needs a change of the offsets topic's leader epochs since the AddOffsetsToTxn of the producer's previous transaction.
+
+| Option, by reasoning | Result |
+|---|---|
+| Close while a broker is fenced | The client's cache stays stale after that broker's return, and a broker that stays away causes a close in every transaction |
+| Keep the epochs per connection | The connection after a close knows none, so it must either close again or miss the failure of the transaction coordinator itself |
+| Take the epochs at EndTxn | A move between the offsets and the commit would count as known to the client |
+| Keep them per transactional ID, for 100,000 IDs per broker | Chosen. A producer that the broker does not know gets one close |
+
+The tester's 24 producers then had no commit above 0.1 s after their first, in 65 s. Ten copiers had 22 closes and no hang in four rounds of a kill and a pause.
+In the fourth, one exited on the abortable `_DESTROY_BROKER`: librdkafka fails a TxnOffsetCommit that is in flight to a broker that leaves the metadata.

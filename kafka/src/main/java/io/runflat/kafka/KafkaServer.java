@@ -29,6 +29,7 @@ import io.runflat.kafka.connection.ClientConnection;
 import io.runflat.kafka.connection.ConnectionHandler;
 import io.runflat.kafka.connection.ConnectionLimits;
 import io.runflat.kafka.connection.ConnectionPacer;
+import io.runflat.kafka.connection.CoordinatorEpochs;
 import io.runflat.kafka.connection.InputBarrier;
 import io.runflat.kafka.connection.RequestMetrics;
 import io.runflat.kafka.connection.SaslApis;
@@ -126,7 +127,8 @@ public final class KafkaServer implements AutoCloseable {
                 loops,
                 environment.workerLoopFactory(),
                 Math.clamp(environment.heapBytes() / HEAP_BYTES_PER_BULK_WORKER, 1, Integer.MAX_VALUE));
-        this.limits = new ConnectionLimits(config.maxRequestBytes(), config.idleTimeoutMs(), memory, workers);
+        this.limits = new ConnectionLimits(
+                config.maxRequestBytes(), config.idleTimeoutMs(), memory, workers, new CoordinatorEpochs());
         this.security = new ClientSecurity(
                 config.security(),
                 shards::getImage,

@@ -17,13 +17,14 @@ import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which connections a broker closes when a peer is unresponsive, and that this leaves no batch in doubt. */
 class MetadataRefreshTriggerTest {
@@ -33,7 +34,7 @@ class MetadataRefreshTriggerTest {
 
     private final TopicInfo topic = broker.createTopic("events", 1);
     private final FakePartition partition = broker.getPartition(topic, 0);
-    private final TestClient client = broker.connectClient();
+    private TestClient client = broker.connectClient();
 
     @ParameterizedTest
     @CsvSource({
@@ -86,6 +87,7 @@ class MetadataRefreshTriggerTest {
     @CsvSource({"librdkafka, false, true", "librdkafka, true, false", "apache-kafka-java, false, false"})
     void closesTheConnectionOfLibrdkafkaIfNoEndFollowsItsOffsets(String softwareName, boolean ends, boolean isClosed) {
         sendSoftwareName(softwareName);
+        moveCoordinator();
         for (int count = 0; count < 2; count++) {
             client.callApi(new AddOffsetsToTxnRequestData(), 0, AddOffsetsToTxnResponseData.class);
             assertThat(client.isClosedWithin(2_000)).isFalse();
@@ -98,14 +100,64 @@ class MetadataRefreshTriggerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The close does not depend on a fenced broker, and raises the client's reconnect backoff",
-            withExceptions = AssertionError.class)
     void keepsTheIdleConnectionOfATransactionWhileNoBrokerHasFailed() {
         sendSoftwareName("librdkafka");
         client.callApi(new AddOffsetsToTxnRequestData(), 0, AddOffsetsToTxnResponseData.class);
 
         assertThat(client.isClosedWithin(4_000)).isFalse();
+    }
+
+    @Test
+    void keepsTheConnectionOfANewProducerUntilACoordinatorMoves() {
+        moveCoordinator();
+        sendSoftwareName("librdkafka");
+        client.callApi(
+                new InitProducerIdRequestData().setTransactionalId("").setTransactionTimeoutMs(1),
+                4,
+                InitProducerIdResponseData.class);
+        for (int count = 0; count < 2; count++) {
+            endTransaction();
+            addOffsets();
+            assertThat(client.isClosedWithin(10_000)).isFalse();
+        }
+
+        moveCoordinator();
+
+        assertThat(client.isClosedWithin(3_200)).isTrue();
+    }
+
+    /** The first transaction's offsets may have reached the former coordinator, which then stays in the cache. */
+    @Test
+    void closesOnceForAMoveBeforeTheEndOfThePreviousTransaction() {
+        sendSoftwareName("librdkafka");
+        addOffsets();
+        moveCoordinator();
+        endTransaction();
+        addOffsets();
+        assertThat(client.isClosedWithin(3_200)).isTrue();
+
+        client = broker.connectClient();
+        sendSoftwareName("librdkafka");
+        endTransaction();
+        addOffsets();
+
+        assertThat(client.isClosedWithin(10_000)).isFalse();
+    }
+
+    private void addOffsets() {
+        client.callApi(new AddOffsetsToTxnRequestData(), 0, AddOffsetsToTxnResponseData.class);
+    }
+
+    private void endTransaction() {
+        client.callApi(new EndTxnRequestData(), 0, EndTxnResponseData.class);
+    }
+
+    private void moveCoordinator() {
+        TopicInfo offsets = broker.getImage().topicsByName().get(TopicInfo.OFFSETS_TOPIC_NAME);
+        if (offsets == null) {
+            offsets = broker.createTopic(TopicInfo.OFFSETS_TOPIC_NAME, 2);
+        }
+        broker.setLeader(offsets, 1, 2, offsets.partitions().get(1).leaderEpoch() + 1);
     }
 
     private static void registerTransactionStubs(ApiRegistry registry) {

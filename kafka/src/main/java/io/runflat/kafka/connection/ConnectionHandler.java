@@ -62,6 +62,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
     private final RequestDispatcher dispatcher;
     private final LingeringClose lingeringClose;
     private final MetadataRefreshTrigger metadataRefreshTrigger;
+    private final CoordinatorLookupTrigger coordinatorLookupTrigger;
     private final Runnable startTask = this::startDispatching;
     private final Runnable turnTask = this::runTurn;
 
@@ -87,8 +88,14 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
         this.responses = new ResponseQueue(connection, this::onResponsesWritten, this::onResponseSent);
         this.readAdmission = new ReadAdmission(limits.memory(), connection.getHeldBatches());
         this.timeouts = new ConnectionTimeouts(limits, loop.getClock());
-        this.dispatcher =
-                new RequestDispatcher(connection, registry, responses, frames::getQueuedBytes, this::resumeDispatching);
+        this.coordinatorLookupTrigger = new CoordinatorLookupTrigger(connection, responses);
+        this.dispatcher = new RequestDispatcher(
+                connection,
+                registry,
+                responses,
+                frames::getQueuedBytes,
+                coordinatorLookupTrigger::recordRequest,
+                this::resumeDispatching);
         this.lingeringClose = new LingeringClose(connection, responses, this::resumeDispatching);
         this.metadataRefreshTrigger = new MetadataRefreshTrigger(connection, responses, lingeringClose);
         connection.getActivity().setOpenTimeMs(loop.getClock().getMonotonicMs());
@@ -216,6 +223,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
     private void onResponseSent() {
         timeouts.recordActivity();
         metadataRefreshTrigger.onResponseSent();
+        coordinatorLookupTrigger.restartIdleTimeout();
         resumeDispatching();
     }
 

@@ -36,23 +36,16 @@ public final class MetadataRefreshTrigger {
     /** The client gets at least this long to read the last response, which a reset could discard. */
     private static final long POLL_INTERVAL_MS = 50;
 
-    /** librdkafka looks up a group's coordinator again only a second after its previous attempt. */
-    private static final long OFFSET_COMMIT_TIMEOUT_MS = 3_000;
-
     private final ClientConnection connection;
     private final ResponseQueue responses;
     private final EventLoop loop;
     private final LingeringClose lingeringClose;
     private @Nullable ScheduledTask unexpectedByteTask;
-    private @Nullable ScheduledTask offsetCommitTask;
 
     private boolean closeScheduled;
     private boolean hasFetched;
     private boolean hasProduced;
     private boolean closing;
-
-    /** Whether librdkafka has sent AddOffsetsToTxn since its last EndTxn. */
-    private boolean hasAddedOffsets;
 
     MetadataRefreshTrigger(ClientConnection connection, ResponseQueue responses, LingeringClose lingeringClose) {
         this.lingeringClose = lingeringClose;
@@ -72,30 +65,6 @@ public final class MetadataRefreshTrigger {
     void recordRequest(short apiKey) {
         hasFetched |= apiKey == ApiKeys.FETCH.id;
         hasProduced |= apiKey == ApiKeys.PRODUCE.id;
-        if (apiKey == ApiKeys.ADD_OFFSETS_TO_TXN.id) {
-            hasAddedOffsets = ClientSoftware.getSoftware(connection.getChannel()) == ClientSoftware.LIBRDKAFKA;
-        } else if (apiKey == ApiKeys.END_TXN.id) {
-            hasAddedOffsets = false;
-        }
-        cancelOffsetCommitTimeout();
-    }
-
-    private void cancelOffsetCommitTimeout() {
-        if (offsetCommitTask != null) {
-            offsetCommitTask.cancel();
-            offsetCommitTask = null;
-        }
-    }
-
-    /**
-     * librdkafka's TxnOffsetCommit waits without a timeout for a cached group coordinator that has left the metadata.
-     * Only a state change of one of its connections makes it look for the new one. The transaction stays open.
-     */
-    private void triggerCoordinatorLookup() {
-        if (responses.isEmpty() && connection.getChannel().isOpen()) {
-            connection.closeChannel(
-                    "no EndTxn has followed AddOffsetsToTxn, so librdkafka may wait for a former coordinator");
-        }
     }
 
     boolean hasFetched() {
@@ -125,10 +94,6 @@ public final class MetadataRefreshTrigger {
     }
 
     void onResponseSent() {
-        if (hasAddedOffsets) {
-            cancelOffsetCommitTimeout();
-            offsetCommitTask = loop.scheduleMs(OFFSET_COMMIT_TIMEOUT_MS, this::triggerCoordinatorLookup);
-        }
         boolean hasForwardedBatch = connection.getActivity().hasForwardedBatch();
         if (hasForwardedBatch || lingeringClose.needsResponseTimes()) {
             lingeringClose.recordResponse();

@@ -15,8 +15,10 @@ import io.runflat.kafka.memory.RequestHeap;
 import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.security.ClientSession;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ final class RequestDispatcher {
     private final ApiRegistry registry;
     private final ConnectionLimits limits;
     private final ResponseQueue responses;
+    private final Consumer<ApiMessage> requestListener;
     private final Runnable resumeListener;
     private final LongSupplier queuedInputBytes;
     private final MemoryWait heapWait = new MemoryWait();
@@ -65,12 +68,14 @@ final class RequestDispatcher {
             ApiRegistry registry,
             ResponseQueue responses,
             LongSupplier queuedInputBytes,
+            Consumer<ApiMessage> requestListener,
             Runnable resumeListener) {
         this.connection = connection;
         this.registry = registry;
         this.limits = connection.getLimits();
         this.responses = responses;
         this.queuedInputBytes = queuedInputBytes;
+        this.requestListener = requestListener;
         this.resumeListener = resumeListener;
     }
 
@@ -255,6 +260,7 @@ final class RequestDispatcher {
                     decoded.api().key(),
                     decoded.header().correlationId());
         }
+        requestListener.accept(decoded.body());
         ClientSession session = connection.getSession();
         session.getMuteExemption()
                 .recordRequest(
