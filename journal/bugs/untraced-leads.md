@@ -11,9 +11,7 @@ Developers and testers, who are models, saw or suspected these. None has a confi
 | Tiered storage | Creating a tiered topic just after a slow first start failed twice with the non-retriable `INVALID_CONFIG`. No broker had reported the store yet |
 | | Tiered `FORCED_ELECTIONS` seed 3154 failed on `58cb6212`, apparently by the documented limit of a replaced ISR that is cut off. The checker does not exempt it |
 | | Untested on real processes: power loss, an accepted loss of metadata, lost ranges during an upload, summaries of aborts over evicted records, a broker without store settings |
-| Balancer | A producer without idempotence that connects during a copy probably still loses its leader |
-| | Cancelling a higher replication factor during a drain may add the replica again |
-| | The simulator probably never relieves a full directory |
+| Balancer | The simulator probably never relieves a full directory |
 | Groups | A member with a stored silence may get heartbeat errors while its offsets partition refuses writes |
 | | A silent member never expires if every leadership of its coordinator is shorter than a fifth of its session timeout |
 | Data path | One replay after a backlog of 8 GiB had a tail p99 of up to 3 s for six seconds |

@@ -241,6 +241,22 @@ class AutomaticMovesTest {
     }
 
     @Test
+    void producerWithoutIdempotenceThatConnectsDuringACopyKeepsItsLeader() {
+        storage.addBroker(1, null, 10_000);
+        storage.addPartitions(4, 100, 1);
+        storage.releasePins();
+        storage.mibPerStep = 1;
+        storage.addBroker(2, null, 10_000);
+        storage.runUntil(() -> storage.copyCount > 0);
+
+        storage.unsequencedIds.addAll(storage.partitionIds);
+        storage.runIntervals(20);
+
+        assertThat(storage.listAssignments()).containsOnly(List.of(1));
+        assertNothingMoves();
+    }
+
+    @Test
     void nearlyIdleBrokerKeepsItsLeaders() {
         addBusyPartitions();
         storage.releasePins();

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drains, rebalances and directory changes on brokers with limited space. Nothing moves without a request. */
 class RequestedMovesTest {
@@ -489,9 +488,6 @@ class RequestedMovesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The operator's target is taken for the return of the relocated replica",
-            withExceptions = AssertionError.class)
     void cancelsAReassignmentThatReplacedTheReturnOfARelocation() {
         storage.addBroker(1, null, 1_000, 1_000);
         storage.addBroker(2, null, 1_000);
@@ -507,6 +503,24 @@ class RequestedMovesTest {
         storage.runUntil(() -> storage.getPartition(0).targetReplicas().isEmpty());
 
         assertThat(storage.getPartition(0).replicas()).contains(2);
+        assertRelocationCompletes(2, 1);
+    }
+
+    @Test
+    void cancelsAHigherReplicationFactorDuringADrain() {
+        IntStream.rangeClosed(1, 4).forEach(brokerId -> storage.addBroker(brokerId, null, 1_000, 1_000));
+        storage.addPartitions(1, 200, 1, 2);
+        storage.mibPerStep = 1;
+        storage.reassignPartition(0, 1, 2, 3);
+        storage.startDrain(2);
+        storage.runUntil(() -> storage.getPartition(0).targetReplicas().contains(4));
+        storage.alterSetting(2, BrokerSetting.DRAIN_ENABLE, null);
+
+        var cancellation = new AlterReassignmentsRequest.Reassignment(storage.partitionIds.getFirst(), null);
+        storage.cluster.send(new AlterReassignmentsRequest(List.of(cancellation), true));
+        storage.runUntil(this::hasNoDirectoryTarget);
+
+        assertThat(storage.getPartition(0).replicas()).containsExactly(1, 2);
     }
 
     private void restartBroker(int brokerId) {

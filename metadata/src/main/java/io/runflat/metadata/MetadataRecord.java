@@ -124,6 +124,8 @@ public sealed interface MetadataRecord {
      * @param relocation present from the start of the reassignment that removes the existing replica until the start of
      *     the one that adds it again
      * @param replicationFactor the replica count that the controller restores before it removes this record
+     * @param restoredReplicas the assignment before a requested relocation, once the replica's return from a temporary
+     *     broker has started
      */
     @WireTag(76)
     record DirectoryTarget(
@@ -132,7 +134,8 @@ public sealed interface MetadataRecord {
             DirectoryId directoryId,
             boolean requested,
             @Nullable Relocation relocation,
-            int replicationFactor)
+            int replicationFactor,
+            @Nullable List<Integer> restoredReplicas)
             implements MetadataRecord {
         /**
          * @param replicaIndex the broker's position among the replicas
@@ -141,7 +144,13 @@ public sealed interface MetadataRecord {
         public record Relocation(int replicaIndex, int temporaryBrokerId) {}
 
         public DirectoryTarget withRelocation(@Nullable Relocation newRelocation) {
-            return new DirectoryTarget(partitionId, brokerId, directoryId, requested, newRelocation, replicationFactor);
+            return new DirectoryTarget(
+                    partitionId, brokerId, directoryId, requested, newRelocation, replicationFactor, restoredReplicas);
+        }
+
+        public DirectoryTarget withRestoredReplicas(List<Integer> brokerIds) {
+            return new DirectoryTarget(
+                    partitionId, brokerId, directoryId, requested, relocation, replicationFactor, brokerIds);
         }
     }
 

@@ -79,6 +79,11 @@ final class DirectorySpace {
         return freeBytes + leavingBytes - addedBytes < Math.max(0, (1 - maxUse) * capacityBytes);
     }
 
+    /** Counts neither the incoming nor the leaving replicas. */
+    boolean exceedsReportedUse(double maxUse) {
+        return spareBytes < Math.max(0, (1 - maxUse) * capacityBytes);
+    }
+
     /** Returns how much more must leave before a copy of {@code sizeBytes} fits. */
     long getMissingBytes(long sizeBytes) {
         return sizeBytes - freeBytes - leavingBytes;

@@ -128,7 +128,7 @@ public final class ReassignmentPlanner {
     }
 
     /** Returns how many of {@code replicas} are in the rack of another one that precedes them. */
-    private static int countSharedRacks(ClusterImage image, List<Integer> replicas) {
+    static int countSharedRacks(ClusterImage image, List<Integer> replicas) {
         List<String> racks = listRacks(image, replicas.stream()).toList();
         return racks.size() - Set.copyOf(racks).size();
     }

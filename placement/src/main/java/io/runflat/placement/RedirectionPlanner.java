@@ -5,8 +5,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Changes the running moves that cannot complete. It prefers to cancel one, because only that deletes the partial copy.
- * A later plan then moves the replica again if that is still necessary.
+ * Changes the running moves that cannot or must not complete. It prefers to cancel one, because only that deletes the
+ * partial copy. A later plan then moves the replica again if that is still necessary.
  */
 final class RedirectionPlanner {
     private final ClusterModel model;
@@ -33,7 +33,25 @@ final class RedirectionPlanner {
                     replaceUnwritableDestination(partition, brokerId);
                 }
             }
+            if (partition.isReassigning() && partition.mustKeepLeader() && isOptionalLeaderRemoval(partition)) {
+                cancelMove(partition);
+            }
         }
+    }
+
+    /** The reason of a running move is not stored, so this excludes each one that may not be for balance. */
+    private boolean isOptionalLeaderRemoval(PlannedPartition partition) {
+        int leaderId = partition.info.leader();
+        if (partition.reason != null
+                || partition.pinned
+                || input.hasRequest()
+                || !partition.info.getRemovingReplicas().contains(leaderId)
+                || ReassignmentPlanner.countSharedRacks(input.image(), partition.info.getOriginalReplicas())
+                        > ReassignmentPlanner.countSharedRacks(input.image(), partition.replicas)) {
+            return false;
+        }
+        DirectorySpace source = model.getBroker(leaderId).findDirectory(partition.info.getDirectoryId(leaderId));
+        return source != null && source.isWritable() && !source.exceedsReportedUse(DirectorySpace.TARGET_USE);
     }
 
     /** The directory's copies are paused. It keeps the largest ones that fit once the others are deleted. */

@@ -169,12 +169,18 @@ public final class Balancer {
     public Outcome.Response alterReassignments(AlterReassignmentsRequest request, ClusterCapacity capacity) {
         List<PartitionId> partitionIds = new ArrayList<>();
         Outcome.Response response = RejectionException.collectOutcomes(request.reassignments(), reassignment -> {
-            if (reassignment.targetReplicas() == null
-                    && directoryMoves.isRestoringAssignment(reassignment.partitionId())) {
-                return;
+            List<Integer> restoredIds = reassignment.targetReplicas() == null
+                    ? directoryMoves.findRestoredReplicas(reassignment.partitionId())
+                    : null;
+            if (restoredIds == null) {
+                reassignments.alterReassignment(reassignment, request.allowReplicationFactorChange(), capacity);
+                directoryMoves.handleReassignment(reassignment);
+            } else {
+                reassignments.alterReassignment(
+                        new AlterReassignmentsRequest.Reassignment(reassignment.partitionId(), restoredIds),
+                        /* allowFactorChange= */ true,
+                        capacity);
             }
-            reassignments.alterReassignment(reassignment, request.allowReplicationFactorChange(), capacity);
-            directoryMoves.handleReassignment(reassignment);
             partitionIds.add(reassignment.partitionId());
         });
         pinPartitions(partitionIds);

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the {@link DirectoryTarget}s, and adds a relocated replica again once its broker has dropped it. Both halves of
@@ -88,22 +89,29 @@ final class DirectoryMoves {
                 ? previous.replicationFactor()
                 : 0;
         writer.writeRecord(new DirectoryTarget(
-                partitionId, brokerId, directoryId, /* requested= */ true, relocation, replicationFactor));
+                partitionId,
+                brokerId,
+                directoryId,
+                /* requested= */ true,
+                relocation,
+                replicationFactor,
+                previous == null ? null : previous.restoredReplicas()));
     }
 
     /**
-     * Returns whether the running reassignment replaces the temporary replica of a requested relocation. Its target is
-     * the assignment that a cancellation must restore. A request that has started no relocation has a replication
-     * factor of 0.
+     * Returns the assignment that a cancellation must restore while a requested replica returns from a temporary
+     * broker, which the partition's original replicas include. Returns null at any other time.
      */
-    boolean isRestoringAssignment(PartitionId partitionId) {
+    @Nullable
+    List<Integer> findRestoredReplicas(PartitionId partitionId) {
         PartitionInfo partition = EpochChecks.requirePartition(state, partitionId);
         return state.getPlacements().getDirectoryTargets(partitionId).stream()
-                .anyMatch(target -> target.requested()
-                        && target.replicationFactor()
-                                == partition.getOriginalReplicas().size()
-                        && partition.addingReplicas().equals(List.of(target.brokerId()))
-                        && partition.targetReplicas().contains(target.brokerId()));
+                .filter(target -> partition.addingReplicas().contains(target.brokerId())
+                        && partition.targetReplicas().contains(target.brokerId()))
+                .map(DirectoryTarget::restoredReplicas)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Called together with the start of {@code move}. */
@@ -111,6 +119,12 @@ final class DirectoryMoves {
         if (state.getClusterVersion() < ClusterVersion.BALANCING) {
             return;
         }
+        // A running reassignment may raise the factor, and its cancellation must lower it again.
+        int replicationFactor = Math.min(
+                move.replicas().size(),
+                state.getPlacements()
+                        .getReplicationFactor(
+                                move.partitionId(), EpochChecks.requirePartition(state, move.partitionId())));
         move.directoryIds().forEach((brokerId, directoryId) -> {
             Relocation relocation = null;
             if (!move.targetReplicas().contains(brokerId)) {
@@ -126,7 +140,8 @@ final class DirectoryMoves {
                         directoryId,
                         isRequested,
                         relocation,
-                        move.replicas().size()));
+                        replicationFactor,
+                        /* restoredReplicas= */ null));
             }
         });
     }
@@ -145,7 +160,8 @@ final class DirectoryMoves {
                         target.directoryId(),
                         target.requested(),
                         /* relocation= */ null,
-                        Math.min(target.replicationFactor(), targetIds.size())));
+                        Math.min(target.replicationFactor(), targetIds.size()),
+                        targetIds.contains(target.brokerId()) ? target.restoredReplicas() : null));
             }
         }
     }
@@ -209,7 +225,7 @@ final class DirectoryMoves {
         } else if (!isUsable(target) || hasAppliedRemoval(target)) {
             CodeProbes.recordHit("controller.relocated_replica_restored");
             Collections.replaceAll(brokerIds, relocation.temporaryBrokerId(), target.brokerId());
-            endRelocation(target, partition, brokerIds);
+            endRelocation(target.requested() ? target.withRestoredReplicas(brokerIds) : target, partition, brokerIds);
         }
     }
 
