@@ -8,13 +8,11 @@ Developers and testers, who are models, saw or suspected these. None has a confi
 | | librdkafka gets a fatal `INVALID_TXN_STATE` when it aborts during a failover, apparently before its partitions are registered |
 | | An aborted transaction of 20 MB delayed its partition for 14 s behind another partition's backlog, against 6.7 s when committed |
 | | Untested on real processes: forced elections, corruption, power loss, the expiry of transactional IDs, Sarama. Simulated clients reuse no sequence |
-| Tiered storage | Creating a tiered topic just after a slow first start failed twice with the non-retriable `INVALID_CONFIG`. No broker had reported the store yet |
-| | Tiered `FORCED_ELECTIONS` seed 3154 failed on `58cb6212`, apparently by the documented limit of a replaced ISR that is cut off. The checker does not exempt it |
+| Tiered storage | Tiered `FORCED_ELECTIONS` seed 3154 failed on `58cb6212`, apparently by the documented limit of a replaced ISR that is cut off. The checker does not exempt it |
 | | Untested on real processes: power loss, an accepted loss of metadata, lost ranges during an upload, summaries of aborts over evicted records, a broker without store settings |
 | Balancer | The simulator probably never relieves a full directory |
 | Groups | A member with a stored silence may get heartbeat errors while its offsets partition refuses writes |
 | | A silent member never expires if every leadership of its coordinator is shorter than a fifth of its session timeout |
 | Data path | One replay after a backlog of 8 GiB had a tail p99 of up to 3 s for six seconds |
 | Tests | Controller tests that moved to quorum commit no longer run under `commit.rule=all`, and twelve classes run only under that rule. `rebalanceKeepsItsRackRepairsAfterACancellation` lacks its predecessor's competing moves |
-| | `TieredStorageIT` and `S3OutageIT` do not check that the waiting consumer itself resumes, and the latter may poll it too briefly |
 | Models | The rule that the last of three racks refuses writes is only in the simulator, because no model has racks |

@@ -6,19 +6,19 @@ import static io.runflat.integration.TieredCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.runflat.common.Clock;
 import io.runflat.local.cluster.Node;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,11 +28,14 @@ class S3OutageIT {
     private static final String TOPIC_NAME = "tiered";
     private static final int VALUE_COUNT = TieredCluster.UNCACHED_VALUE_COUNT;
 
+    /** Several fetches and their retries, after the leader has noticed the outage. */
+    private static final long REPLAY_POLL_MS = 3_000;
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
     @Test
-    void producersAndTailReadersContinueAndUploadsCatchUp() throws Exception {
+    void producersAndTailReadersContinueAndUploadsCatchUp() throws Throwable {
         Path credentialsFile = directory.resolve("credentials");
         SeaweedServer.writeCredentials(credentialsFile, "wrong");
         try (SeaweedServer server = new SeaweedServer(directory.resolve("s3"));
@@ -61,23 +64,28 @@ class S3OutageIT {
 
             cluster.waitUntilNoReplicaHasRecords(TOPIC_NAME);
             server.sendSignal("STOP");
-            checkOutage(cluster, topic, VALUE_COUNT);
-            server.sendSignal("CONT");
+            checkOutage(cluster, topic, VALUE_COUNT, () -> server.sendSignal("CONT"));
             cluster.waitForEviction(TOPIC_NAME, 2 * VALUE_COUNT);
 
+            cluster.waitUntilNoReplicaHasRecords(TOPIC_NAME);
             server.close();
-            checkOutage(cluster, topic, 2 * VALUE_COUNT);
-            cluster.nodes().killNode(1);
-            server.startProcess();
-            cluster.nodes().startNode(1);
+            checkOutage(cluster, topic, 2 * VALUE_COUNT, () -> {
+                cluster.nodes().killNode(1);
+                server.startProcess();
+                cluster.nodes().startNode(1);
+            });
             cluster.waitForEviction(TOPIC_NAME, 3 * VALUE_COUNT);
             topic.assertLogHasAcknowledgedValues();
             TestCluster.assertNoNodeHasCrashed(cluster.nodes());
         }
     }
 
-    /** The replay gets neither records nor an error, and the new records stay on the disks. */
-    private static void checkOutage(TieredCluster cluster, CheckedTopic topic, long uploadedOffset) throws Exception {
+    /**
+     * The replay gets neither records nor an error, and resumes after {@code endOutage}. The new records stay on the
+     * disks.
+     */
+    private static void checkOutage(
+            TieredCluster cluster, CheckedTopic topic, long uploadedOffset, Executable endOutage) throws Throwable {
         TopicPartition partition = new TopicPartition(TOPIC_NAME, 0);
         try (KafkaConsumer<String, String> replay = cluster.clients().createConsumerWithoutGroup();
                 KafkaConsumer<String, String> tail = cluster.clients().createConsumerWithoutGroup()) {
@@ -89,20 +97,20 @@ class S3OutageIT {
                 return cluster.readMetric(1, "store_available") == 0
                         && cluster.readMetric(1, "upload_backlog_bytes") > 0;
             });
+            long endTimeMs = Clock.SYSTEM.getMonotonicMs() + REPLAY_POLL_MS;
+            while (Clock.SYSTEM.getMonotonicMs() < endTimeMs) {
+                assertThat(replay.poll(Duration.ofMillis(100))).isEmpty();
+            }
+            assertThat(cluster.readMetric(1, "store_available")).isZero();
             assertThat(replay.position(partition)).isZero();
             assertThat(cluster.listOffset(TOPIC_NAME, OffsetSpec.earliestLocal()))
                     .isEqualTo(uploadedOffset);
             tail.assign(List.of(partition));
             tail.seek(partition, uploadedOffset);
-            List<Long> offsets = new ArrayList<>();
-            waitUntil("the tail is read", () -> {
-                tail.poll(Duration.ofMillis(100)).forEach(record -> offsets.add(record.offset()));
-                return offsets.size() >= VALUE_COUNT;
-            });
-            assertThat(offsets)
-                    .isEqualTo(LongStream.range(uploadedOffset, uploadedOffset + VALUE_COUNT)
-                            .boxed()
-                            .toList());
+            TieredCluster.assertConsumerReadsOffsets(tail, uploadedOffset, uploadedOffset + VALUE_COUNT);
+
+            endOutage.execute();
+            TieredCluster.assertConsumerReadsOffsets(replay, 0, uploadedOffset + VALUE_COUNT);
         }
     }
 }

@@ -6,14 +6,18 @@ import io.runflat.local.Waits;
 import io.runflat.local.cluster.ClusterOptions;
 import io.runflat.local.cluster.LocalCluster;
 import io.runflat.local.cluster.Node;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 
@@ -90,6 +94,19 @@ record TieredCluster(LocalCluster nodes, JavaClients clients, Admin admin, Map<I
 
     double readMetric(int brokerId, String name) {
         return monitors.get(brokerId).sumSamples("runflat_remote_" + name, "");
+    }
+
+    /**
+     * Polls {@code consumer} until it has returned exactly the offsets from {@code startOffset} to {@code endOffset}.
+     */
+    static void assertConsumerReadsOffsets(KafkaConsumer<String, String> consumer, long startOffset, long endOffset) {
+        List<Long> offsets = new ArrayList<>();
+        waitUntil("the consumer reaches offset " + endOffset, () -> {
+            consumer.poll(Duration.ofMillis(100)).forEach(record -> offsets.add(record.offset()));
+            return offsets.size() >= endOffset - startOffset;
+        });
+        assertThat(offsets)
+                .isEqualTo(LongStream.range(startOffset, endOffset).boxed().toList());
     }
 
     static void waitUntil(String description, BooleanSupplier condition) {

@@ -118,8 +118,9 @@ class TieredStorageIT {
                 });
                 assertThat(consumer.position(partition)).isEqualTo(baseOffset);
             }
+            Files.write(file, original);
+            TieredCluster.assertConsumerReadsOffsets(consumer, baseOffset, 200 + TieredCluster.UNCACHED_VALUE_COUNT);
         }
-        Files.write(file, original);
         topic.assertLogHasAcknowledgedValues();
     }
 

@@ -5,6 +5,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.storage.EpochHistory;
+import io.runflat.storage.TimestampQuery;
 
 /** A replica's identity, role and offsets. */
 public interface PartitionStatus {
@@ -44,6 +45,11 @@ public interface PartitionStatus {
     /** The offset from which this replica needs no object store. */
     default long getLocalStartOffset() {
         return getLogStartOffset();
+    }
+
+    /** Returns false if the lookup of {@code query} does not wait for the object store. */
+    default boolean mayNeedRemoteStore(TimestampQuery query) {
+        return false;
     }
 
     /** The end of the uploaded offsets, or 0. */

@@ -2,16 +2,19 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
 import io.runflat.metadata.TopicConfig;
+import io.runflat.replication.admission.DuplicateDetector;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.LogConfig;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
+import io.runflat.storage.TimestampQuery;
 import io.runflat.storage.history.ProducerTable;
 import io.runflat.testkit.store.SimulatedObjectStore;
 import io.runflat.testkit.store.SimulatedObjectStore.Condition;
@@ -21,18 +24,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tiered partition with segments of 20 batches. */
 class TieringTest {
     private static final int SEGMENT_BYTES = 20 * TestBroker.BATCH_SIZE;
     /** So many batches displace the first ones from the memory and the WAL. */
     private static final int UNCACHED_COUNT = 4_000;
+
+    private static final int BASE_TIMESTAMP_INDEX = 27;
 
     private final TestCluster cluster = new TestCluster();
     private final SimulatedObjectStore store = new SimulatedObjectStore(cluster.scheduler);
@@ -261,23 +268,61 @@ class TieringTest {
         assertThat(first.getLog().getEndOffset()).isEqualTo(UNCACHED_COUNT);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "The search for an expired producer's batches reads evicted offsets",
-            withExceptions = AssertionError.class)
-    void expiredProducerContinuesDuringAnOutage() {
+    /** A refusal before the last attempt is the usual one for a batch whose predecessor is not read. */
+    @ParameterizedTest
+    @EnumSource(names = {"DOWN", "STALLED"})
+    void expiredProducerContinuesDuringAnOutage(Condition condition) {
+        first.clientsKeepTimestamps = true;
+        expireEvictedProducer(condition);
+        ByteBuf batch = first.createBatch(UNCACHED_COUNT, 7, 0, 1);
+        batch.setLong(BASE_TIMESTAMP_INDEX, first.process.getWallClockMs());
+        RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, first.process.getWallClockMs());
+        long readCount = store.getReadCount();
+
+        assertThat(sendAttempts(batch))
+                .containsExactly(
+                        PartitionError.NOT_LEADER_OR_FOLLOWER,
+                        PartitionError.NOT_LEADER_OR_FOLLOWER,
+                        PartitionError.NONE);
+        assertThat(store.getReadCount()).isEqualTo(readCount);
+    }
+
+    /** A protocol limit: only the evicted records show whether such a batch is a retry. */
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void possibleRetryOfAnExpiredProducerWaitsForTheStore(boolean isRetry, boolean keepsTimestamps) {
+        first.clientsKeepTimestamps = keepsTimestamps;
+        ByteBuf backdated = first.createBatch(isRetry ? 0 : UNCACHED_COUNT, 7, 0, isRetry ? 1 : 2);
+        cluster.waitForResult(first.append(-1, 7, 0, 0));
+        cluster.waitForResult(first.append(0, 7, 0, 1));
+        evictAndExpireProducers(2, Condition.DOWN);
+        assertThat(sendAttempts(backdated)).containsOnly(PartitionError.REQUEST_TIMED_OUT);
+
+        store.setCondition(Condition.HEALTHY);
+        cluster.scheduler.runForMs(2_000);
+        assertThat(sendAttempts(backdated)).endsWith(PartitionError.NONE);
+        assertThat(first.getLog().getEndOffset()).isEqualTo(UNCACHED_COUNT + (isRetry ? 0 : 1));
+    }
+
+    private void expireEvictedProducer(Condition condition) {
         cluster.waitForResult(first.append(0, 7, 0, 0));
-        commitRange(1, UNCACHED_COUNT);
+        evictAndExpireProducers(1, condition);
+    }
+
+    private void evictAndExpireProducers(long nextValue, Condition condition) {
+        commitRange(nextValue, UNCACHED_COUNT);
         waitForEviction(first, second, third);
         ((ProducerTable) first.getLog().getProducerHistory()).expireProducers(Long.MAX_VALUE, Long.MAX_VALUE);
-        store.setCondition(Condition.DOWN);
+        store.setCondition(condition);
+    }
 
-        assertThat(cluster.waitForResult(first.append(UNCACHED_COUNT, 7, 0, 1)).error)
-                .isEqualTo(PartitionError.NONE);
+    private List<PartitionError> sendAttempts(ByteBuf batch) {
+        return IntStream.range(0, DuplicateDetector.REQUIRED_ATTEMPT_COUNT)
+                .mapToObj(_ -> cluster.waitForResult(first.appendBatch(batch.copy(), 1)).error)
+                .toList();
     }
 
     @Test
-    @ExpectedToFail(value = "ChunkCache drops an unread chunk after 10 s", withExceptions = AssertionError.class)
     void readerWithLongIntervalsGetsEvictedRecords() {
         commitRange(0, UNCACHED_COUNT);
         waitForEviction(first, second, third);
@@ -292,9 +337,6 @@ class TieringTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A follower reads remote offsets only from the store",
-            withExceptions = AssertionError.class)
     void rebuiltFollowerServesRecordsOfTheLeadersDiskDuringAnOutage() {
         changeSetting("local.retention.ms", 3_600_000);
         joinThirdAfter(() -> commitRange(0, 310));
@@ -304,6 +346,42 @@ class TieringTest {
         store.setCondition(Condition.STALLED);
 
         assertThat(third.readCommitted()).isEqualTo(listRange(0, 310));
+    }
+
+    @Test
+    void rebuiltLeaderAsksItsPeersForALookupOnceAReadHasStalled() {
+        changeSetting("local.retention.ms", 3_600_000);
+        joinThirdAfter(() -> commitRange(0, 300));
+        cluster.waitUntil(third.getLog().getRanges()::isComplete);
+        cluster.electLeader(3, List.of(1, 2, 3));
+        store.setCondition(Condition.STALLED);
+        third.getPartition().findBatchByTimestamp(0, 0, _ -> {});
+        cluster.scheduler.runForMs(600);
+        long startMs = cluster.scheduler.getNowMs();
+
+        assertThat(getBaseOffset(lookUp(callback -> third.getPartition().findBatchByTimestamp(0, 0, callback))))
+                .isZero();
+        assertThat(cluster.scheduler.getNowMs() - startMs).isLessThan(200);
+    }
+
+    /** ListOffsets has a separate queue for the lookups that may. */
+    @Test
+    void onlyALookupOfEvictedTimestampsMayNeedTheStore() {
+        commitRange(0, UNCACHED_COUNT);
+        waitForEviction(first);
+        changeSetting("local.retention.ms", 3_600_000);
+        long timestampMs = first.process.getWallClockMs();
+        commitRange(UNCACHED_COUNT, UNCACHED_COUNT + 100);
+        cluster.waitUntil(() -> first.getPartition().getRemoteEndOffset() > UNCACHED_COUNT);
+        store.setCondition(Condition.DOWN);
+
+        assertThat(first.getPartition().mayNeedRemoteStore(new TimestampQuery.AtLeast(0, 0)))
+                .isTrue();
+        assertThat(first.getPartition().mayNeedRemoteStore(new TimestampQuery.AtLeast(timestampMs, 0)))
+                .isFalse();
+        assertThat(getBaseOffset(
+                        lookUp(callback -> first.getPartition().findBatchByTimestamp(timestampMs, 0, callback))))
+                .isEqualTo(UNCACHED_COUNT);
     }
 
     @Test

@@ -23,4 +23,7 @@ public interface RemoteLogStore {
 
     /** Whether the latest requests have succeeded. A caller may then prefer the store to a peer. */
     boolean isAvailable();
+
+    /** Like {@link #isAvailable}, but false already while the reads of clients stall, before one has timed out. */
+    boolean isResponsive();
 }

@@ -28,6 +28,10 @@ public interface RemoteRanges {
     /** Returns a lower bound of the size of the committed batches from {@code offset} on that are not remote. */
     long measureLocalBytes(long offset);
 
+    /** Returns an upper bound of the timestamps of the remote offsets from {@code offset} on, or null without any. */
+    @Nullable
+    Long findMaxTimestamp(long offset);
+
     /** Returns null before the first reading. */
     @Nullable
     ClusterTime getClusterTime();

@@ -12,6 +12,7 @@ import io.runflat.kafka.memory.ClientMemoryBudget;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shards;
+import io.runflat.storage.TimestampQuery;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +80,7 @@ public final class ListOffsetsApi implements ApiFamily {
                                         context.getVersion(),
                                         result,
                                         connection,
-                                        getQueue(leader, call.getLoop()))
+                                        getQueue(leader, partition.timestamp(), call.getLoop()))
                                 .startLookup());
             }
         }
@@ -89,12 +90,13 @@ public final class ListOffsetsApi implements ApiFamily {
                         lookupQueues.get(shardIndex).values().forEach(queue -> queue.removeCompleteCalls(connection)));
     }
 
-    /** A stalled disk or object store occupies only the turns of the partitions that may need it. */
-    private record LookupSource(DirectoryId directoryId, boolean hasRemoteOffsets) {}
+    /** A stalled disk or object store occupies only the turns of the lookups that may need it. */
+    private record LookupSource(DirectoryId directoryId, boolean mayNeedRemoteStore) {}
 
-    private LookupQueue getQueue(Partition leader, EventLoop loop) {
-        LookupSource source =
-                new LookupSource(leader.getDirectoryId(), leader.getLocalStartOffset() > leader.getLogStartOffset());
+    private LookupQueue getQueue(Partition leader, long timestamp, EventLoop loop) {
+        TimestampQuery query =
+                timestamp >= 0 ? new TimestampQuery.AtLeast(timestamp, 0) : new TimestampQuery.Maximum(0);
+        LookupSource source = new LookupSource(leader.getDirectoryId(), leader.mayNeedRemoteStore(query));
         return lookupQueues
                 .get(leader.getId().getShardIndex(lookupQueues.size()))
                 .computeIfAbsent(source, _ -> new LookupQueue(loop, lookupMemory));

@@ -21,7 +21,7 @@ import io.runflat.storage.ReadStatus;
 final class ExpiredBatchSearch {
     /**
      * A range of this size is scanned whatever its timestamps: for the predecessor, and for a retry with new
-     * timestamps.
+     * timestamps. The former only saves two attempts, so it is no reason to wait for the object store.
      */
     private static final long SMALL_RANGE_BYTES = 16 << 20;
 
@@ -70,7 +70,8 @@ final class ExpiredBatchSearch {
     void skipOlderBatches(IncomingBatch batch, boolean hasLogAppendTime, Runnable onComplete) {
         // Every new producer starts at sequence 0.
         if (batch.identity.baseSequence() != 0
-                && log.getRanges().estimateBytes(log.getStartOffset(), endOffset) <= SMALL_RANGE_BYTES) {
+                && log.getRanges().estimateBytes(log.getStartOffset(), endOffset) <= SMALL_RANGE_BYTES
+                && !(batch.profile.keepsTimestampsInRetries() && hasRemoteOffsets())) {
             return;
         }
         long timestampMs = Math.min(
@@ -86,6 +87,11 @@ final class ExpiredBatchSearch {
             lookupPending = false;
             onComplete.run();
         });
+    }
+
+    private boolean hasRemoteOffsets() {
+        OffsetRange remote = log.getRanges().findRemoteRange(log.getStartOffset());
+        return remote != null && remote.startOffset() < endOffset;
     }
 
     /** Returns whether the batch continues the last one of its producer that the scan has read. */

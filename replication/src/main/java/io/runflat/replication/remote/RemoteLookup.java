@@ -29,6 +29,14 @@ public final class RemoteLookup {
         this.generation = log.getGeneration();
     }
 
+    /** Returns false if {@link #findBatch} needs no request for {@code query}. */
+    public static boolean mayNeedStore(PartitionLog log, TimestampQuery query) {
+        Long maxTimestampMs =
+                log.getRemoteHead() == null ? null : log.getRanges().getRemote().findMaxTimestamp(query.fromOffset());
+        return maxTimestampMs != null
+                && !(query instanceof TimestampQuery.AtLeast atLeast && atLeast.timestampMs() > maxTimestampMs);
+    }
+
     /** Searches the log, and the store only if the result could be in a remote range. */
     public static void findBatch(ReplicaState replica, TimestampQuery query, Consumer<BatchLookup> callback) {
         PartitionLog log = replica.getLog();

@@ -2,6 +2,7 @@ package io.runflat.replication.remote;
 
 import io.runflat.common.EventLoop;
 import io.runflat.common.ScheduledTask;
+import io.runflat.common.store.ObjectStoreException;
 import io.runflat.control.protocol.ReportRemoteStoreRequest;
 import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.lifecycle.MetadataListener;
@@ -32,9 +33,10 @@ public final class RemoteStoreManager implements MetadataListener {
 
     private ClusterImage image = ClusterImage.EMPTY;
     private @Nullable ScheduledTask tickTask;
-    private @Nullable Runnable onFirstImageApplied;
     private long probeTimeMs = Long.MIN_VALUE;
     private boolean isRequestRunning;
+    private boolean isMisconfigured;
+    private volatile boolean isIdentityExpected;
 
     public RemoteStoreManager(
             int brokerId, String clusterId, RemoteStorage storage, EventLoop loop, ControllerChannel controller) {
@@ -47,7 +49,11 @@ public final class RemoteStoreManager implements MetadataListener {
         this.proposedStoreId = storage.generateId();
     }
 
-    /** Delays a start without an identity briefly, so that the first client can create a tiered topic. */
+    /** Returns the channel for the requests of clients. Thread-safe. */
+    public ControllerChannel createClientChannel() {
+        return new IdentityAwaitingChannel(controller, () -> isIdentityExpected);
+    }
+
     @Override
     public void applyImage(ClusterImage newImage, Runnable onApplied) {
         image = newImage;
@@ -55,17 +61,12 @@ public final class RemoteStoreManager implements MetadataListener {
                 .setCluster(
                         clusterId, image.formationId(), image.remoteStorage().storeId());
         sweeper.setImage(isSweepingBroker() ? image : null);
-        boolean isFirstImage = tickTask == null;
-        if (isFirstImage) {
+        isIdentityExpected = needsIdentity() && !isMisconfigured;
+        if (tickTask == null) {
             tickTask = loop.schedulePeriodic(TICK_MS, this::onTick);
             onTick();
         }
-        if (isFirstImage && needsIdentity()) {
-            onFirstImageApplied = onApplied;
-            loop.scheduleMs(REPORT_TIMEOUT_MS, this::continueStart);
-        } else {
-            onApplied.run();
-        }
+        onApplied.run();
     }
 
     /** Several brokers may sweep at once, which only repeats requests. */
@@ -98,25 +99,18 @@ public final class RemoteStoreManager implements MetadataListener {
                             new ReportRemoteStoreRequest(proposedStoreId, List.of()),
                             REPORT_TIMEOUT_MS,
                             loop,
-                            _ -> endRequest()),
-                    _ -> endRequest());
+                            _ -> endRequest(null)),
+                    this::endRequest);
         } else if (image.remoteStorage().storeId() != null && (nowMs >= probeTimeMs || !client.isAvailable())) {
             isRequestRunning = true;
             probeTimeMs = nowMs + PROBE_INTERVAL_MS;
-            StoreClient.continueOnLoop(client.probeStore(), loop, _ -> endRequest(), _ -> endRequest());
+            StoreClient.continueOnLoop(client.probeStore(), loop, _ -> endRequest(null), this::endRequest);
         }
     }
 
-    private void endRequest() {
+    private void endRequest(@Nullable ObjectStoreException failure) {
         isRequestRunning = false;
-        continueStart();
-    }
-
-    private void continueStart() {
-        Runnable onApplied = onFirstImageApplied;
-        onFirstImageApplied = null;
-        if (onApplied != null) {
-            onApplied.run();
-        }
+        isMisconfigured = failure != null && failure.getReason() == ObjectStoreException.Reason.MISCONFIGURED;
+        isIdentityExpected = needsIdentity() && !isMisconfigured;
     }
 }

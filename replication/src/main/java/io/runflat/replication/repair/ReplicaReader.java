@@ -25,8 +25,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one replica's log for clients. Remote offsets come from the object store. A leader uses its peers for the
- * offsets that it lacks, and instead of a degraded disk or an unavailable store. Owned by the shard's event loop.
+ * Reads one replica's log for clients. Remote offsets come from the object store, or from a peer while that is not
+ * responsive. A leader also uses its peers for the offsets that it lacks, and instead of a degraded disk. Owned by the
+ * shard's event loop.
  */
 public final class ReplicaReader implements BatchReader {
     /** A reader this close to the high watermark does not depend on the store, if a peer still holds its offset. */
@@ -52,7 +53,8 @@ public final class ReplicaReader implements BatchReader {
     /** Returns {@link ReadStatus#PENDING} for an absent offset. The replica's listeners run when it has arrived. */
     @Override
     public ReadStatus read(long offset, long endOffset, int maxBytes, boolean allowOversizedBatch, BatchSink sink) {
-        if (isLeader() && peerReads.readBatches(replica, offset, endOffset, maxBytes, allowOversizedBatch, sink)) {
+        if ((isLeader() || log.getRemoteHead() != null)
+                && peerReads.readBatches(replica, offset, endOffset, maxBytes, allowOversizedBatch, sink)) {
             return ReadStatus.OK;
         }
         ReadStatus status = log.read(offset, endOffset, maxBytes, allowOversizedBatch, sink);
@@ -88,7 +90,6 @@ public final class ReplicaReader implements BatchReader {
     /** An error of the store is retriable. It is never a lost range, which a producer's search would skip. */
     private ReadStatus readRemote(
             long offset, long endOffset, int maxBytes, boolean allowOversizedBatch, BatchSink sink) {
-        RemoteLogStore store = replica.getShard().findRemoteStore();
         RemoteLog remoteLog = replica.findRemoteLog();
         ReadStatus status = remoteLog == null
                 ? ReadStatus.FAILED
@@ -104,10 +105,9 @@ public final class ReplicaReader implements BatchReader {
             return status;
         }
         boolean hasFailed = status != ReadStatus.PENDING;
-        if (isLeader()
-                && (hasFailed
-                        || (store != null && !store.isAvailable())
-                        || log.getRanges().estimateBytes(offset, log.getCommittedOffset()) <= TAIL_BYTES)) {
+        if (hasFailed
+                || !isStoreResponsive()
+                || log.getRanges().estimateBytes(offset, log.getCommittedOffset()) <= TAIL_BYTES) {
             peerReads.requestOffset(replica, offset);
         }
         return hasFailed && !peerReads.endsAt(replica, offset) ? ReadStatus.FAILED : ReadStatus.PENDING;
@@ -125,7 +125,7 @@ public final class ReplicaReader implements BatchReader {
 
     /** The two sources are not asked at once, because the lookups would accumulate on a stalled disk. */
     private void findBatch(TimestampQuery query, Consumer<BatchLookup> callback) {
-        if (prefersPeers()) {
+        if (prefersPeers() || (isLeader() && RemoteLookup.mayNeedStore(log, query) && !isStoreResponsive())) {
             queryPeers(query, callback, () -> RemoteLookup.findBatch(replica, query, callback));
             return;
         }
@@ -184,6 +184,11 @@ public final class ReplicaReader implements BatchReader {
         return log.getRanges()
                         .measureValidPrefix(Unpooled.wrappedBuffer(batch), new OffsetRange(baseOffset, Long.MAX_VALUE))
                 == batch.length;
+    }
+
+    private boolean isStoreResponsive() {
+        RemoteLogStore store = replica.getShard().findRemoteStore();
+        return store != null && store.isResponsive();
     }
 
     private boolean prefersPeers() {

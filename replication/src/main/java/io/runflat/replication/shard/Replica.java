@@ -23,6 +23,7 @@ import io.runflat.replication.leader.Leader;
 import io.runflat.replication.leader.ProposalBatcher;
 import io.runflat.replication.leader.ReplicationSenders;
 import io.runflat.replication.load.TrafficCounter;
+import io.runflat.replication.remote.RemoteLookup;
 import io.runflat.replication.remote.TieredLeader;
 import io.runflat.replication.remote.TieredSegments;
 import io.runflat.replication.repair.PeerReadCache;
@@ -41,6 +42,7 @@ import io.runflat.storage.ProducerSummary;
 import io.runflat.storage.ReadStatus;
 import io.runflat.storage.RemoteHead;
 import io.runflat.storage.RemoteLog;
+import io.runflat.storage.TimestampQuery;
 import io.runflat.storage.TransactionHistory;
 import java.util.List;
 import java.util.function.Consumer;
@@ -420,6 +422,11 @@ final class Replica implements Partition, PartitionLog.Listener {
             offset = remote.endOffset();
         }
         return offset;
+    }
+
+    @Override
+    public boolean mayNeedRemoteStore(TimestampQuery query) {
+        return RemoteLookup.mayNeedStore(log, query);
     }
 
     @Override

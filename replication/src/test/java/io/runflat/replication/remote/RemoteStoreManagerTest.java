@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.TopicId;
+import io.runflat.control.protocol.AlterTopicConfigsRequest;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ControllerRequest;
+import io.runflat.control.protocol.Outcome;
 import io.runflat.control.protocol.ReportRemoteStoreRequest;
 import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
@@ -24,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** One broker. The test acts as the controller. */
@@ -52,15 +53,18 @@ class RemoteStoreManagerTest implements ControllerChannel {
     private final MetadataState state = new MetadataState();
     private long version;
 
-    @BeforeEach
-    void startBroker() {
+    private void startBroker() {
+        registerBroker();
+        scheduler.runUntil(() -> state.getRemoteStorage().storeId() != null, 1_000);
+        store.getObjects().putAll(Map.of(OBJECT_KEY, new byte[1], OTHER_KEY, new byte[1]));
+    }
+
+    private void registerBroker() {
         state.applyRecord(new MetadataRecord.ClusterVersionChange(ClusterVersion.LATEST));
         applyRecord(new MetadataRecord.Broker(
                 new BrokerInfo(1, 1, null, Map.of(), new Endpoint("broker", 1), 1, List.of(), false, false),
                 1,
                 List.of()));
-        scheduler.runUntil(() -> state.getRemoteStorage().storeId() != null, 1_000);
-        store.getObjects().putAll(Map.of(OBJECT_KEY, new byte[1], OTHER_KEY, new byte[1]));
     }
 
     private void applyRecord(MetadataRecord record) {
@@ -70,7 +74,13 @@ class RemoteStoreManagerTest implements ControllerChannel {
 
     @Override
     public <R> void send(ControllerRequest<R> request, long timeoutMs, EventLoop callbackLoop, Consumer<R> callback) {
-        ReportRemoteStoreRequest report = (ReportRemoteStoreRequest) request;
+        if (!(request instanceof ReportRemoteStoreRequest report)) {
+            callback.accept(request.createErrorResponse(
+                    state.getRemoteStorage().storeId() == null
+                            ? ControllerError.INVALID_CONFIG
+                            : ControllerError.NONE));
+            return;
+        }
         applyRecord(new MetadataRecord.RemoteStoreIdentity(report.storeId()));
         report.tombstonedTopicIds().forEach(id -> applyRecord(new MetadataRecord.RemoteTopicDeletion(id, false)));
         callbackLoop.execute(() -> callback.accept(request.createErrorResponse(ControllerError.NONE)));
@@ -78,6 +88,7 @@ class RemoteStoreManagerTest implements ControllerChannel {
 
     @Test
     void deletionEndsOnlyWithATombstoneWhichAlsoSweepsLateObjects() {
+        startBroker();
         store.setCondition(Condition.DOWN);
         applyRecord(new MetadataRecord.RemoteTopicDeletion(TOPIC_ID, true));
         scheduler.runForMs(TWO_SWEEPS_MS);
@@ -96,7 +107,32 @@ class RemoteStoreManagerTest implements ControllerChannel {
     }
 
     @Test
+    void requestToTierATopicWaitsForTheIdentityOrTimesOut() {
+        store.setCondition(Condition.DOWN);
+        registerBroker();
+        CompletableFuture<Outcome.Response> waiting = enableTiering(30_000);
+        assertThat(scheduler.runUntilComplete(enableTiering(8_000)))
+                .isEqualTo(new Outcome.Response(List.of(new Outcome(ControllerError.TIMED_OUT, null))));
+
+        store.setCondition(Condition.HEALTHY);
+
+        assertThat(scheduler.runUntilComplete(waiting))
+                .isEqualTo(new Outcome.Response(List.of(new Outcome(ControllerError.NONE, null))));
+    }
+
+    private CompletableFuture<Outcome.Response> enableTiering(long timeoutMs) {
+        var change = new AlterTopicConfigsRequest.Change(
+                "remote.storage.enable", AlterTopicConfigsRequest.Operation.SET, "TRUE");
+        var request = new AlterTopicConfigsRequest(
+                List.of(new AlterTopicConfigsRequest.Topic(TOPIC_ID, List.of(change), false)), false);
+        CompletableFuture<Outcome.Response> response = new CompletableFuture<>();
+        manager.createClientChannel().forward(request, null, timeoutMs, loop, response::complete);
+        return response;
+    }
+
+    @Test
     void keepsATopicThatLostMetadataHasRestored() {
+        startBroker();
         applyRecord(new MetadataRecord.Topic(TOPIC_ID, "restored", TopicConfig.DEFAULT, null));
         store.getObjects().put(TOMBSTONE_KEY, new byte[1]);
         scheduler.runForMs(TWO_SWEEPS_MS);
@@ -105,6 +141,7 @@ class RemoteStoreManagerTest implements ControllerChannel {
 
     @Test
     void becomesAvailableAfterAFailedPutWithoutAnotherUpload() {
+        startBroker();
         store.setCondition(Condition.DOWN);
         CompletableFuture<Void> put = storage.getClient().putMarker("key");
         scheduler.runUntil(put::isCompletedExceptionally, 1_000);

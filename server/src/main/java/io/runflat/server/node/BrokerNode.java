@@ -28,7 +28,7 @@ public final class BrokerNode {
 
     private final List<DataDirectory> directories;
     private final BrokerLifecycle lifecycle;
-    private final ControllerChannel controllerChannel;
+    private final ControllerChannel clientChannel;
     private final ReplicaManager replicaManager;
     private final CompactionWorker compactionWorker;
     private final GroupCoordinators groupCoordinators;
@@ -51,7 +51,7 @@ public final class BrokerNode {
                 listUnopenedIndexes(environment.disks(), directories),
                 random.split(),
                 environment.fatalErrorHandler());
-        controllerChannel = environment.channelDecorator().apply(lifecycle.getChannel());
+        ControllerChannel controllerChannel = environment.channelDecorator().apply(lifecycle.getChannel());
         replicaManager = new ReplicaManager(
                 config.identity().brokerId(),
                 environment.shardLoops(),
@@ -64,12 +64,16 @@ public final class BrokerNode {
         remoteStorage = environment.remoteStorage();
         if (remoteStorage != null) {
             replicaManager.setRemoteStores(remoteStorage::createShard);
-            metadataListeners.add(new RemoteStoreManager(
+            RemoteStoreManager storeManager = new RemoteStoreManager(
                     config.identity().brokerId(),
                     config.identity().clusterId(),
                     remoteStorage,
                     environment.controlLoop(),
-                    controllerChannel));
+                    controllerChannel);
+            metadataListeners.add(storeManager);
+            clientChannel = storeManager.createClientChannel();
+        } else {
+            clientChannel = controllerChannel;
         }
         metadataListeners.add(replicaManager);
         metadataListeners.add(new LoadReporter(
@@ -169,7 +173,7 @@ public final class BrokerNode {
     }
 
     public ControllerChannel getControllerChannel() {
-        return controllerChannel;
+        return clientChannel;
     }
 
     public Shards getShards() {

@@ -139,6 +139,20 @@ final class RemoteRangeTracker implements RemoteRanges {
     }
 
     @Override
+    public @Nullable Long findMaxTimestamp(long offset) {
+        Long maxTimestampMs = null;
+        for (OffsetRange range = state.findRemoteRange(Math.max(offset, state.getStartOffset()));
+                range != null;
+                range = state.findRemoteRange(range.endOffset())) {
+            for (Extent hole : state.extents.listExtents(range.startOffset(), range.endOffset())) {
+                long timestampMs = hole.segment().maxTimestampMs();
+                maxTimestampMs = maxTimestampMs == null ? timestampMs : Math.max(maxTimestampMs, timestampMs);
+            }
+        }
+        return maxTimestampMs;
+    }
+
+    @Override
     public @Nullable ClusterTime getClusterTime() {
         return log.shard.getClusterTime();
     }

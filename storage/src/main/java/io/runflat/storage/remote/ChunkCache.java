@@ -31,7 +31,9 @@ final class ChunkCache {
     /** The time that a reader has to come for its chunk while other loads wait for memory. */
     private static final long MIN_RETENTION_MS = 1_000;
 
-    private static final long MAX_RETENTION_MS = 10_000;
+    /** A chunk that has been unread for so long stays only until another load needs its memory. */
+    private static final long IDLE_TIME_MS = 10_000;
+
     private static final int MAX_ENTRY_COUNT = 1_024;
     private static final int MAX_PREFETCHED_FOOTER_COUNT = 16;
     private static final int READ_AHEAD_GROWTH_FACTOR = 4;
@@ -44,6 +46,9 @@ final class ChunkCache {
 
         @Nullable
         ByteBuf batches;
+
+        /** Not null while the chunk is idle. */
+        ResourcePool.@Nullable Offer offer;
 
         boolean isRequested;
         boolean isConsumed;
@@ -110,6 +115,8 @@ final class ChunkCache {
                     allowOversizedBatch && nextOffset == offset,
                     sink);
             entry.useTimeMs = getTimeMs();
+            withdrawOffer(entry);
+            startExpiryTask();
             if (nextOffset < entry.range.endOffset()) {
                 break;
             }
@@ -341,14 +348,37 @@ final class ChunkCache {
                 .forEach(this::removeEntry);
         Entry entry = new Entry(range, chunk);
         entries.put(range.startOffset(), entry);
+        startExpiryTask();
+        return entry;
+    }
+
+    private void startExpiryTask() {
         if (expiryTask == null) {
             reader.storage.readingLogCount.incrementAndGet();
             expiryTask = reader.loop.schedulePeriodic(TICK_MS, this::removeExpiredEntries);
         }
-        return entry;
+    }
+
+    private void offerMemory(Entry entry) {
+        ResourcePool.Offer offer =
+                new ResourcePool.Offer(Objects.requireNonNull(entry.chunk).batchBytes(), reader.loop, () -> {
+                    if (entry.offer != null) {
+                        removeEntry(entry);
+                    }
+                });
+        entry.offer = offer;
+        memory.addOffer(offer);
+    }
+
+    private void withdrawOffer(Entry entry) {
+        if (entry.offer != null) {
+            memory.removeOffer(entry.offer);
+            entry.offer = null;
+        }
     }
 
     private void removeEntry(Entry entry) {
+        withdrawOffer(entry);
         entries.remove(entry.range.startOffset());
         if (entry.batches != null) {
             reader.releaseChunk(Objects.requireNonNull(entry.chunk), entry.batches);
@@ -356,9 +386,13 @@ final class ChunkCache {
         }
     }
 
-    /** A chunk that was read ahead stays for as long as the reader keeps using the chunks before it. */
+    /**
+     * A Fetch that has other records does not wait for a load, and its consumer may return for the chunk at any later
+     * time. So only a shortage removes an unread chunk. One that was read ahead is not idle while the reader keeps
+     * using the chunks before it.
+     */
     private void removeExpiredEntries() {
-        long retentionMs = memory.hasWaiters() ? MIN_RETENTION_MS : MAX_RETENTION_MS;
+        long retentionMs = memory.hasWaiters() ? MIN_RETENTION_MS : IDLE_TIME_MS;
         long nowMs = getTimeMs();
         Entry previous = null;
         for (Entry entry : List.copyOf(entries.values())) {
@@ -370,12 +404,17 @@ final class ChunkCache {
                 entry.useTimeMs = Math.max(entry.useTimeMs, previous.useTimeMs);
             }
             if (entry.status != ReadStatus.PENDING
+                    && entry.offer == null
                     && nowMs - entry.useTimeMs >= (isUnread ? retentionMs : SHORT_RETENTION_MS)) {
-                removeEntry(entry);
+                if (isUnread && !memory.hasWaiters() && entries.size() < MAX_ENTRY_COUNT / 4) {
+                    offerMemory(entry);
+                } else {
+                    removeEntry(entry);
+                }
             }
             previous = entry;
         }
-        if (entries.isEmpty() && expiryTask != null) {
+        if (expiryTask != null && entries.values().stream().allMatch(entry -> entry.offer != null)) {
             reader.storage.readingLogCount.decrementAndGet();
             expiryTask.cancel();
             expiryTask = null;

@@ -27,7 +27,7 @@ public final class RemoteStorage {
     final FooterCache footers;
     final ThreadLocal<BlockBuilder> blockBuilders;
 
-    /** The logs with cached chunks, which get equal shares of {@link #readMemory} for their read-ahead. */
+    /** The logs with chunks that are not idle, which get equal shares of {@link #readMemory} for their read-ahead. */
     final AtomicInteger readingLogCount = new AtomicInteger();
 
     private final SplittableRandom random;
@@ -66,6 +66,11 @@ public final class RemoteStorage {
             @Override
             public boolean isAvailable() {
                 return client.isAvailable();
+            }
+
+            @Override
+            public boolean isResponsive() {
+                return client.isAvailable() && !client.isReadStalled();
             }
         };
     }

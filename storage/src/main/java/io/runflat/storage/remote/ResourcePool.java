@@ -2,7 +2,9 @@ package io.runflat.storage.remote;
 
 import io.runflat.common.EventLoop;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.Queue;
+import java.util.SequencedSet;
 
 /**
  * Counts the bytes or slots that a broker's shards have reserved. Reservations are granted in call order. Thread-safe.
@@ -10,7 +12,11 @@ import java.util.Queue;
 final class ResourcePool {
     private record Waiter(long unitCount, EventLoop loop, Runnable onReserved) {}
 
+    /** Reserved units that their holder releases when {@code onReclaimed} runs. */
+    record Offer(long unitCount, EventLoop loop, Runnable onReclaimed) {}
+
     private final long capacity;
+    private final SequencedSet<Offer> offers = new LinkedHashSet<>();
     private final Queue<Waiter> waiters = new ArrayDeque<>();
     private long usedCount;
 
@@ -27,8 +33,27 @@ final class ResourcePool {
     /** For optional work, which leaves a quarter of the capacity to the rest. */
     synchronized boolean tryReserveUnits(long unitCount) {
         boolean fits = waiters.isEmpty() && usedCount + unitCount <= getOptionalCapacity();
+        reclaimUnits(usedCount + unitCount - getOptionalCapacity());
         usedCount += fits ? unitCount : 0;
         return fits;
+    }
+
+    /** The oldest offers are reclaimed when a reservation does not fit. */
+    synchronized void addOffer(Offer offer) {
+        offers.add(offer);
+        grantReservations();
+    }
+
+    synchronized void removeOffer(Offer offer) {
+        offers.remove(offer);
+    }
+
+    private void reclaimUnits(long unitCount) {
+        for (long missingCount = unitCount; missingCount > 0 && !offers.isEmpty(); ) {
+            Offer offer = offers.removeFirst();
+            missingCount -= offer.unitCount();
+            offer.loop().execute(offer.onReclaimed());
+        }
     }
 
     synchronized void releaseUnits(long unitCount) {
@@ -42,6 +67,9 @@ final class ResourcePool {
             Waiter waiter = waiters.remove();
             usedCount += waiter.unitCount();
             waiter.loop().execute(waiter.onReserved());
+        }
+        if (!waiters.isEmpty()) {
+            reclaimUnits(usedCount + waiters.element().unitCount() - capacity);
         }
     }
 

@@ -34,6 +34,7 @@ import org.slf4j.event.Level;
 public final class StoreClient {
     private static final Logger LOG = LoggerFactory.getLogger(StoreClient.class);
     private static final long LOG_INTERVAL_MS = 10_000;
+    private static final long READ_STALL_MS = 500;
 
     public enum Operation {
         PUT,
@@ -54,6 +55,10 @@ public final class StoreClient {
     private volatile @Nullable Cluster cluster;
     private final Set<Operation> failingOperations = ConcurrentHashMap.newKeySet();
     private volatile boolean identityMatches = true;
+    private int foregroundReadCount;
+
+    /** When the last foreground read ended, or the first of the open ones started. */
+    private long readProgressTimeMs;
 
     StoreClient(ObjectStore store, Clock clock) {
         this.store = store;
@@ -146,8 +151,24 @@ public final class StoreClient {
     }
 
     CompletableFuture<Void> readRange(String key, long position, ByteBuffer target, ObjectStore.Priority priority) {
-        return sendRequest(
+        CompletableFuture<Void> read = sendRequest(
                 Operation.GET, target.remaining(), prefix -> store.readRange(prefix + key, position, target, priority));
+        if (priority == ObjectStore.Priority.BACKGROUND) {
+            return read;
+        }
+        countForegroundReads(1);
+        return read.whenComplete((_, _) -> countForegroundReads(-1));
+    }
+
+    private synchronized void countForegroundReads(int addedCount) {
+        if (addedCount < 0 || foregroundReadCount == 0) {
+            readProgressTimeMs = clock.getMonotonicMs();
+        }
+        foregroundReadCount += addedCount;
+    }
+
+    synchronized boolean isReadStalled() {
+        return foregroundReadCount > 0 && clock.getMonotonicMs() - readProgressTimeMs >= READ_STALL_MS;
     }
 
     /** See {@link ObjectStore#listKeys}. */

@@ -213,8 +213,10 @@ final class RemoteFixture {
         return result.join();
     }
 
+    /** An unread chunk stays until its log is closed or its memory is needed. */
     void assertMemoryIsReleased() {
         scheduler.runForMs(15_000);
+        log.close();
         assertThat(storage.getReadMemoryBytes()).isZero();
         assertThat(storage.getUploadMemoryBytes()).isZero();
         assertThat(storage.readingLogCount).hasValue(0);

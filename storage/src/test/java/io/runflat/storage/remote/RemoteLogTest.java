@@ -266,6 +266,34 @@ class RemoteLogTest {
     }
 
     @Test
+    void idleChunksStayUntilAnotherReaderNeedsTheirMemory() {
+        uploadBatches(2_000);
+        long startMs = remote.scheduler.getNowMs();
+        remote.readBatches(0, 1_000);
+        long undisturbedMs = remote.scheduler.getNowMs() - startMs;
+        RemoteLogStore shard = remote.storage.createShard(remote.loop);
+        BatchSink sink = (_, _, _, _) -> {};
+        List<RemoteLog> idleLogs = new ArrayList<>();
+        for (int index = 0; index < 100; index++) {
+            idleLogs.add(shard.openLog(RemoteFixture.PARTITION, () -> {}));
+            assertThat(idleLogs.getLast().read(remote.head, 0, 10, 1, true, sink))
+                    .isEqualTo(ReadStatus.PENDING);
+            remote.scheduler.runForMs(11_000);
+        }
+        assertThat(remote.storage.getReadMemoryBytes()).isGreaterThan(RemoteConfig.SMALL.readMemoryBytes() * 3 / 4);
+        assertThat(remote.storage.readingLogCount).hasValue(0);
+
+        startMs = remote.scheduler.getNowMs();
+        assertThat(remote.readBatches(0, 1_000).status()).isEqualTo(ReadStatus.OK);
+
+        assertThat(remote.scheduler.getNowMs() - startMs).isLessThan(undisturbedMs * 3 / 2);
+        assertThat(idleLogs.getLast().read(remote.head, 0, 10, 1, true, sink)).isEqualTo(ReadStatus.OK);
+        assertThat(idleLogs.getFirst().read(remote.head, 0, 10, 1, true, sink)).isEqualTo(ReadStatus.PENDING);
+        idleLogs.forEach(RemoteLog::close);
+        remote.assertMemoryIsReleased();
+    }
+
+    @Test
     void servesManyReadersWithinItsMemory() {
         uploadBatches(300);
         RemoteLogStore shard = remote.storage.createShard(remote.loop);
