@@ -26,7 +26,7 @@ A damaged footer must not stop uploads, or one deleted object would fill the dis
 At first, a missing object that stood for a group hid the whole group, 4,096 objects at the second level. Such a link now also names the object before it, whose footer lists the rest.
 The head has no such second entry. The keys and each object's header would suffice to find the others by a listing.
 
-Not built: hedged GETs, pacing the decoders by the background budget, and `remote restore`. A restore needs topics and group offsets in the bucket, and a scan of all objects to rebuild the index of aborted transactions.
+Not built: hedged GETs, and pacing the decoders by the background budget. [The restore](tiered-restore.md) has its own record.
 
 ## What the checks showed
 

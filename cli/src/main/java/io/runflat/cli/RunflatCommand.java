@@ -4,6 +4,7 @@ import io.runflat.cli.operator.BrokerCommand;
 import io.runflat.cli.operator.ClusterCommand;
 import io.runflat.cli.operator.LogCommand;
 import io.runflat.cli.operator.PartitionCommand;
+import io.runflat.cli.operator.RemoteCommand;
 import io.runflat.cli.operator.UsageErrorHandler;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Command;
             BrokerCommand.class,
             PartitionCommand.class,
             LogCommand.class,
+            RemoteCommand.class,
             AotCacheCommand.class,
             CommandLine.HelpCommand.class
         })

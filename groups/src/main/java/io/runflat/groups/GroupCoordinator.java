@@ -28,6 +28,7 @@ import io.runflat.groups.transaction.TransactionStarts;
 import io.runflat.groups.transaction.TransactionalCommit;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;
+import io.runflat.replication.catalog.GroupCatalog;
 import io.runflat.replication.transaction.TransactionRequest;
 import io.runflat.replication.transaction.TransactionResponse;
 import java.util.List;
@@ -37,12 +38,14 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The groups and transactions of one local replica of the offsets topic. Owned by the shard's event loop. */
 final class GroupCoordinator implements CoordinatorRuntime.Service<GroupStore, GroupLeadership> {
     private final GroupConfig config;
     private final GroupEnvironment environment;
     private final Shard shard;
+    private final Partition partition;
     private final RandomGenerator random;
     private final GroupMemory.Reservation storeMemory;
     private final CoordinatorRuntime<GroupChange, GroupStore, GroupLeadership> runtime;
@@ -56,6 +59,7 @@ final class GroupCoordinator implements CoordinatorRuntime.Service<GroupStore, G
         this.config = environment.config();
         this.environment = environment;
         this.shard = shard;
+        this.partition = partition;
         this.random = random;
         this.storeMemory = environment.memory().reserveBytes(0);
         this.runtime = new CoordinatorRuntime<>(
@@ -179,6 +183,12 @@ final class GroupCoordinator implements CoordinatorRuntime.Service<GroupStore, G
                 positions.add(new GroupPosition(group.getId(), offset.partitionId(), position));
             }
         }
+    }
+
+    /** {@code callback} receives null unless this replica coordinates. */
+    void captureOffsets(Consumer<GroupCatalog.@Nullable Snapshot> callback) {
+        runtime.readStore(
+                store -> callback.accept(OffsetExport.captureOffsets(store, partition)), _ -> callback.accept(null));
     }
 
     @Override

@@ -32,6 +32,7 @@ import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
+import io.runflat.replication.catalog.GroupCatalog;
 import io.runflat.replication.transaction.TransactionRouter;
 import io.runflat.transport.Transport;
 import java.util.ArrayList;
@@ -311,6 +312,12 @@ public final class GroupCoordinators {
      */
     public List<GroupPosition> listPositions(Shard shard, int maxCount) {
         return coordinatorsByShard.get(shard.getIndex()).listPositions(maxCount);
+    }
+
+    /** See {@link GroupCatalog.Source#captureOffsets}. */
+    public void captureOffsets(PartitionId partitionId, Consumer<GroupCatalog.@Nullable Snapshot> callback) {
+        router.routeToPartition(
+                partitionId, coordinator -> coordinator.captureOffsets(callback), _ -> callback.accept(null));
     }
 
     private void listPartition(PartitionId partitionId, boolean includeGroups, Consumer<GroupListing> callback) {

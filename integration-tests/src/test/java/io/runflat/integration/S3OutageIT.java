@@ -13,9 +13,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.DeleteRecordsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
@@ -108,6 +111,13 @@ class S3OutageIT {
             tail.assign(List.of(partition));
             tail.seek(partition, uploadedOffset);
             TieredCluster.assertConsumerReadsOffsets(tail, uploadedOffset, uploadedOffset + VALUE_COUNT);
+            Map<TopicPartition, RecordsToDelete> deletion = Map.of(partition, RecordsToDelete.beforeOffset(0));
+            assertThatThrownBy(() -> cluster.admin()
+                            .deleteRecords(deletion, new DeleteRecordsOptions().timeoutMs(2_000))
+                            .all()
+                            .get())
+                    .as("a deletion that the catalog lacks")
+                    .hasCauseInstanceOf(TimeoutException.class);
 
             endOutage.execute();
             TieredCluster.assertConsumerReadsOffsets(replay, 0, uploadedOffset + VALUE_COUNT);

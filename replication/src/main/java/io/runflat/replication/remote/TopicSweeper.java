@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * control event loop.
  */
 final class TopicSweeper {
-    private static final String TOMBSTONE_PREFIX = "deleted/";
     private static final int MAX_REPORTED_COUNT = 100;
     private static final long REPORT_TIMEOUT_MS = 5_000;
 
@@ -83,7 +82,7 @@ final class TopicSweeper {
         StoreClient client = storage.getClient();
         CompletableFuture<Void> stored = client.verifyIdentity();
         for (TopicId topicId : topicIds) {
-            stored = stored.thenCompose(_ -> client.putMarker(TOMBSTONE_PREFIX + topicId));
+            stored = stored.thenCompose(_ -> client.putMarker(StoreClient.TOMBSTONE_PREFIX + topicId));
         }
         StoreClient.continueOnLoop(
                 stored,
@@ -111,7 +110,7 @@ final class TopicSweeper {
         PrefixSweep.startSweep(
                 storage,
                 loop,
-                TOMBSTONE_PREFIX,
+                StoreClient.TOMBSTONE_PREFIX,
                 name -> {
                     TopicId topicId = parseTopicId(name);
                     if (topicId != null) {

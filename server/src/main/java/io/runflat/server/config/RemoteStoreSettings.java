@@ -93,7 +93,7 @@ final class RemoteStoreSettings {
     }
 
     private static BlockingObjectStore createDirectoryStore(SettingValues values, Path directory) {
-        if (values.getValue(Settings.LOG_DIRS).stream().anyMatch(directory::startsWith)) {
+        if (values.findValue(Settings.LOG_DIRS).orElse(List.of()).stream().anyMatch(directory::startsWith)) {
             throw values.createConflict(URL, "the store must not be inside log.dirs");
         }
         return new DirectoryObjectStore(directory);

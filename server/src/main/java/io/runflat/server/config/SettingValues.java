@@ -89,6 +89,18 @@ final class SettingValues {
         return values;
     }
 
+    /** Ignores all entries but those of {@code settings}. */
+    static SettingValues selectEntries(Map<String, String> entries, List<Setting<?>> settings) {
+        SettingValues values = new SettingValues(entries);
+        for (Setting<?> setting : settings) {
+            String text = entries.get(setting.name());
+            if (text != null) {
+                values.addEntry(setting.name(), text, _ -> {});
+            }
+        }
+        return values;
+    }
+
     /** Returns the value of a setting that is required or has a default. */
     <T> T getValue(Setting<T> setting) {
         return findValue(setting).orElseThrow();

@@ -6,6 +6,8 @@ import io.runflat.lifecycle.BrokerLifecycle;
 import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.lifecycle.MetadataListener;
 import io.runflat.replication.Shards;
+import io.runflat.replication.catalog.CatalogExporter;
+import io.runflat.replication.catalog.DeletionExportingChannel;
 import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.replication.load.LoadReporter;
 import io.runflat.replication.remote.RemoteStoreManager;
@@ -62,6 +64,7 @@ public final class BrokerNode {
                 compactionWorker,
                 lifecycle.getClusterClock());
         remoteStorage = environment.remoteStorage();
+        ControllerChannel storeChannel = controllerChannel;
         if (remoteStorage != null) {
             replicaManager.setRemoteStores(remoteStorage::createShard);
             RemoteStoreManager storeManager = new RemoteStoreManager(
@@ -71,9 +74,7 @@ public final class BrokerNode {
                     environment.controlLoop(),
                     controllerChannel);
             metadataListeners.add(storeManager);
-            clientChannel = storeManager.createClientChannel();
-        } else {
-            clientChannel = controllerChannel;
+            storeChannel = storeManager.createClientChannel();
         }
         metadataListeners.add(replicaManager);
         metadataListeners.add(new LoadReporter(
@@ -93,6 +94,17 @@ public final class BrokerNode {
                 lifecycle.getClusterClock(),
                 environment.assignorLoop(),
                 random);
+        if (remoteStorage != null) {
+            CatalogExporter exporter = new CatalogExporter(
+                    config.identity().brokerId(),
+                    remoteStorage,
+                    environment.controlLoop(),
+                    replicaManager,
+                    groupCoordinators::captureOffsets);
+            exporter.start();
+            storeChannel = new DeletionExportingChannel(storeChannel, replicaManager, exporter);
+        }
+        clientChannel = storeChannel;
         lifecycle.getPeerMonitor().setIsolationListener(replicaManager::setIsolated);
         lifecycle.getPeerMonitor().setStalledPartitionSupplier(replicaManager::getStalledPartitions);
         for (DataDirectory directory : directories) {

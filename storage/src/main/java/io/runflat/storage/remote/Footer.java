@@ -136,6 +136,21 @@ record Footer(
                 .writeInt(entry.footerChecksum());
     }
 
+    /** Returns an entry that has only the key and what {@link #setHeader} has stored. */
+    static ManifestEntry readHeader(ObjectKey key, ByteBuf header) {
+        checkFormat(header.readLong() == MAGIC, "The object's format is unknown");
+        ManifestEntry entry =
+                new ManifestEntry(key, header.readLong(), header.readInt(), header.readInt(), key.endOffset(), 0, 0, 0);
+        checkFormat(
+                HEADER_BYTES <= entry.footerPosition()
+                        && entry.footerPosition() <= Integer.MAX_VALUE
+                        && 0 < entry.footerBytes()
+                        && entry.footerBytes() <= ManifestEntry.MAX_FOOTER_BYTES,
+                "The object's header is invalid: entry=%s",
+                entry);
+        return entry;
+    }
+
     static int computeChecksum(ObjectKey key, ByteBuf buffer, int index, int length) {
         return Checksums.computeChecksum(
                 key.objectId(), buffer.nioBuffer(index, length).slice(), 0, length);

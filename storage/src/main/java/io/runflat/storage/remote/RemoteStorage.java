@@ -83,6 +83,10 @@ public final class RemoteStorage {
         return config.collectionTimes();
     }
 
+    public Executor getWorkers() {
+        return workers;
+    }
+
     public StoreClient getClient() {
         return client;
     }

@@ -32,6 +32,9 @@ import org.slf4j.event.Level;
  * Thread-safe.
  */
 public final class StoreClient {
+    /** Followed by the ID of a deleted topic. */
+    public static final String TOMBSTONE_PREFIX = "deleted/";
+
     private static final Logger LOG = LoggerFactory.getLogger(StoreClient.class);
     private static final long LOG_INTERVAL_MS = 10_000;
     private static final long READ_STALL_MS = 500;

@@ -1,0 +1,36 @@
+# Restoring a cluster from its bucket
+
+## Problem
+
+The bucket had records under topic IDs, but no names, settings, deletions or group offsets. It also has objects that are not part of the log:
+those of discarded histories, those below the log start, and aborted batches, whose index only the replicas store.
+
+## Decision
+
+`remote restore` is a client. It reads the bucket through an interface without writes, and produces into a running cluster.
+
+| Option | For | Against |
+|---|---|---|
+| **Copy the records** | No new state in a broker, and no change to the model. The source stays as it is, so a failed restore can be repeated. Single topics, any target size | Its time grows with the data, and offsets change |
+| Adopt the old objects, as first designed | Minutes at any size, and the same offsets | The new cluster would collect the only copy, and its rules assume one metadata history. The index of aborts needs a scan of all objects anyway. Not built |
+| Produce raw batches with gaps | The same offsets, no recompression | An API that sets offsets, which no client may have. Not built |
+
+| Subject | Rule | Why not simpler |
+|---|---|---|
+| Catalog | Topics from three brokers, replicas' offsets from each broker, groups from each coordinator. A key has the version, size and checksum | With a fixed key, a timed-out PUT can replace a newer catalog |
+| Deletions | The broker that forwards one exports the topics before it acknowledges | A periodic export restores deleted records after a destruction within its period. The price is a timeout in an outage |
+| Objects | A listing, not the manifest | One missing footer hides other objects, and a listing also finds a second leader's copy |
+| Forced elections | The forks of `DeletedPrefixes` judge each batch. An object whose uploader's epoch is newer than the catalog is reported and not read | "The highest epoch wins" restores discarded records if the winner has not uploaded yet |
+| Transactions | A second cursor reads ahead to the control batch, and stops at a gap | The next control batch after a gap can commit a later transaction. Objects with transactions are read twice |
+| Groups | A position becomes the count of restored records below it. Each acknowledgment is compared with that count | |
+| A damaged catalog of topics | Refused | An earlier one would lack deletions |
+
+## Wrong guess
+
+The topics were first stored only when they differed from the exporter's last ones. With three exporters that sample different versions, a topic that is created and deleted
+can stay in the newest catalog forever. Equal topics are now stored again after 10 s, which also gives the report a meaningful time.
+
+## Checks
+
+`PartitionCopyTest` compares 200 random logs with damaged and overlapping objects against a model. `RemoteRestoreIT` destroys every node.
+Forced elections were restored only in the unit test, and the simulator runs the exporter but no restore.

@@ -1,0 +1,52 @@
+package io.runflat.kafka.restore;
+
+import io.runflat.common.Clock;
+import io.runflat.common.store.ObjectStoreException;
+import io.runflat.storage.remote.BucketReader;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Repeats the requests that fail because the store is unavailable. Such a failure never counts as damage. */
+record RetryingBucket(BucketReader bucket, Consumer<String> progress) implements BucketReader {
+    private static final long TIMEOUT_MS = 60_000;
+    private static final long RETRY_DELAY_MS = 2_000;
+
+    private interface Request<T> {
+        T sendRequest() throws ObjectStoreException;
+    }
+
+    @Override
+    public void readRange(String key, long position, ByteBuffer target) throws ObjectStoreException {
+        repeatRequest(() -> {
+            bucket.readRange(key, position, target.duplicate());
+            return target;
+        });
+    }
+
+    @Override
+    public List<String> listKeys(String prefix, String startAfterKey) throws ObjectStoreException {
+        return repeatRequest(() -> bucket.listKeys(prefix, startAfterKey));
+    }
+
+    private <T> T repeatRequest(Request<T> request) throws ObjectStoreException {
+        long deadlineMs = Clock.SYSTEM.getMonotonicMs() + TIMEOUT_MS;
+        while (true) {
+            try {
+                return request.sendRequest();
+            } catch (ObjectStoreException e) {
+                if (e.getReason() != ObjectStoreException.Reason.UNAVAILABLE
+                        || Clock.SYSTEM.getMonotonicMs() >= deadlineMs) {
+                    throw e;
+                }
+                progress.accept("Retrying: " + e.getMessage());
+                try {
+                    Thread.sleep(RETRY_DELAY_MS);
+                } catch (InterruptedException _) {
+                    Thread.currentThread().interrupt();
+                    throw e;
+                }
+            }
+        }
+    }
+}

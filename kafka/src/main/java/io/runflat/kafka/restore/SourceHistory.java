@@ -1,0 +1,35 @@
+package io.runflat.kafka.restore;
+
+import io.runflat.common.LogPosition;
+import io.runflat.metadata.DeletedPrefixes;
+import io.runflat.replication.catalog.TopicCatalog;
+import java.util.List;
+
+/** Tells a partition's last log from the histories that its forced elections have discarded. */
+record SourceHistory(TopicCatalog.Partition partition) {
+    boolean containsBatch(int leaderEpoch, long endOffset) {
+        LogPosition epochEnd = findEpochEnd(leaderEpoch);
+        return epochEnd.epoch() == leaderEpoch && endOffset <= epochEnd.offset();
+    }
+
+    /** Returns an upper bound of the offset up to which the log that ends at {@code end} equals the last one. */
+    long findCommonEndOffset(LogPosition end) {
+        return new DeletedPrefixes(List.of(end), partition.deletedPrefixes().forks()).findEndOffset(this::findEpochEnd);
+    }
+
+    long findDeletedEndOffset() {
+        return partition.deletedPrefixes().findEndOffset(this::findEpochEnd);
+    }
+
+    /** Returns the last log's highest possible epoch up to {@code epoch}, with the end of that epoch's branch. */
+    private LogPosition findEpochEnd(int epoch) {
+        LogPosition end = new LogPosition(Integer.MAX_VALUE, Long.MAX_VALUE);
+        for (DeletedPrefixes.Fork fork : partition.deletedPrefixes().forks().reversed()) {
+            if (epoch < fork.leaderEpoch() && fork.leaderEpoch() <= end.epoch()) {
+                end = new LogPosition(
+                        fork.base().epoch(), Math.min(end.offset(), fork.base().offset()));
+            }
+        }
+        return new LogPosition(Math.min(epoch, end.epoch()), end.offset());
+    }
+}
