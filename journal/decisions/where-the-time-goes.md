@@ -166,3 +166,20 @@ The next experiments are a run without demotions for delay, and one that sheds a
 
 Question for 60 brokers: with 8 cores each, so that the tunnels and the JVM no longer wait for each other, and 40 load machines, does the relay keep up? If so, what is the main job's latency, and which demotions occur?
 A slow broker needs one of six tokens, so most of the 13 brokers that led nothing must have been demoted as unreachable.
+
+`7fb4efb1` ran for 30 to 60 s without a replay, **once** per row, with one producer per load machine. Figures are those of the median load machine.
+
+| Variant | p50 | p99 | Round trip to a follower | Packets per broker and second | Host took: median; most |
+|---|---|---|---|---|---|
+| The relay | 7.4 | 620 | | 6,800 | 0.5; 3.5 |
+| Defaults, four shards, stalls | 36 | 330 | 15 | 23,000 | 0.7; 3.6 |
+| The JVM on four of the CPUs, two shards, stalls | 36 | 164 | 14 | 22,000 | 0.6; 3.3 |
+| The same without stalls or demotions; 38 of 40 finished in time | 38 | 367 | 13 | 22,000 | 0.8; 3.7 |
+| And fetches held for 20 ms; only 4 finished in time | 38 | 1,340 | 8 | 18,000 | 0.6; 4.5 |
+| Instead, JSON records with LZ4, a third of the bytes | 30 | 152 | 9 | 23,000 | 0.4; 4.4 |
+
+- **The median fell from 123 to 36 ms,** and no broker was demoted as unreachable. So both were effects of the 4-core machines.
+- **One or two hosts set the p99.** In each run, one broker lost 3 to 4.5 cores, and it was another one each time. A broker leads 1.7% of the records.
+- **Demotions do not feed this delay, but the wrong brokers got them.** All six tokens went within a minute, in one run within 7 s, to brokers that were late for 3 to 8% of the time. The starved ones came later and kept their leaderships. See [demotion](demotion.md#tokens-on-a-large-cluster).
+
+Next question: with further tokens kept for severe outliers, are the starved brokers demoted, and does the whole job with its replay and a retention fit these machines?
