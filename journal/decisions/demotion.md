@@ -66,6 +66,20 @@ Even jitter did not reproduce the original rotation, so only the moving fault sh
 - Two brokers are not compared. Both are in every commit, so a move gains nothing.
 - With `commit.rule=all`, a slow follower stays until it lags.
 
+## Tokens on a large cluster
+
+[On 60 brokers](where-the-time-goes.md#larger-machines), all six tokens went to brokers that were late for 3 to 8% of the window while the load rose. Brokers whose hosts took half of their cores came later, and kept their leaderships.
+
+| Option | Result |
+|---|---|
+| A broker that is twice as late takes over a token | Rejected by two existing tests. A demotion ends the holder's delay before its window fills, so a delay that moves with the leaderships looks twice as bad on the next broker, and rotates |
+| The tokens beyond the second need a late time of a quarter of the window | Built. Clusters of up to 29 brokers are unchanged. A third slight outlier of a larger one now keeps its leaderships, which are a small share of the records |
+
+The gain in latency is not measured: the next fleet had other hosts, of which a quarter lost over 2.5 cores, and no rule that demotes a tenth can help there.
+
+That run showed another cause. Five brokers had 31 to 47 replicas instead of 300, because placement had skipped them while they were demoted, and the topics were created then. The balancer did not repair it, since it waits for 30 s
+without a change of health. This probably also explains part of the 13 brokers without leaderships in the earlier runs. A slow broker now gets its share of a new topic, and leads it after its recovery.
+
 ## Failed links
 
 The choice of a leader compared only the conditions of single replicas, and at most a third of the brokers are demoted. Now a member that reaches k healthy disks precedes one that does not, once a link has been down for 600 ms. Without a failed link all members have the same count, so nothing else changes.

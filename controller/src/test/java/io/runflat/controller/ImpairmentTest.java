@@ -12,8 +12,11 @@ import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.AlterBrokerConfigsRequest;
 import io.runflat.control.protocol.AlterTopicConfigsRequest;
 import io.runflat.control.protocol.ControllerServices;
+import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.Impairment;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicDefaults;
 import io.runflat.transport.ConnectionListener;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -207,6 +211,35 @@ class ImpairmentTest {
             assertImpairmentsStay(expectedPeriodMs);
             cluster.waitUntil(() -> getImpairments().isEmpty(), 7_000);
         }
+    }
+
+    @Test
+    void slowBrokerGetsItsShareOfANewTopicAndLeadsItAfterItsRecovery() {
+        startCluster(6);
+        slowDown(1, 40, 0);
+        cluster.waitUntil(() -> !getImpairments().isEmpty(), DETECTION_MS);
+
+        var topic = new CreateTopicsRequest.Topic("new", 60, 3, List.of(), Map.of("commit.rule", "all"));
+        var topicId = cluster.send(new CreateTopicsRequest(List.of(topic), TopicDefaults.STANDARD, false))
+                .results()
+                .getFirst()
+                .topic()
+                .topicId();
+        Supplier<Stream<PartitionInfo>> streamPartitions =
+                () -> IntStream.range(0, 60).mapToObj(index -> cluster.getPartition(new PartitionId(topicId, index)));
+
+        assertThat(streamPartitions.get())
+                .noneMatch(partition -> partition.leader() == 1)
+                .filteredOn(partition -> partition.replicas().contains(1))
+                .hasSizeBetween(28, 32);
+        cluster.network.clearSlowdowns();
+        cluster.waitUntil(
+                () -> streamPartitions
+                                .get()
+                                .filter(partition -> partition.leader() == 1)
+                                .count()
+                        == 10,
+                35_000);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.runflat.placement;
 
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
@@ -51,7 +52,7 @@ public final class ReplicaPlacer {
         Node(BrokerInfo broker, int ringIndex, int ringSize) {
             this.broker = broker;
             this.ringIndex = ringIndex;
-            this.available = isAvailable(broker);
+            this.available = isAvailable(broker) || canFollowWhileSlow(broker);
             this.followerCounts = new int[ringSize];
             this.successorCounts = new int[ringSize];
         }
@@ -90,6 +91,14 @@ public final class ReplicaPlacer {
 
     public static boolean isAvailable(BrokerInfo broker) {
         return broker.directories().stream().anyMatch(directory -> broker.isHealthy(directory.id()));
+    }
+
+    /** An assignment outlasts a demotion, which concerns only leaderships, so a slow broker gets its share. */
+    private static boolean canFollowWhileSlow(BrokerInfo broker) {
+        return broker.isSlow()
+                && !broker.fenced()
+                && !broker.shuttingDown()
+                && broker.directories().stream().anyMatch(directory -> directory.health() == DirectoryHealth.HEALTHY);
     }
 
     private void countPartitions(PartitionIndex.Assignment assignment, int count) {
