@@ -24,3 +24,8 @@ although Kafka allows 0. As in Kafka, a separate inter-broker listener is exempt
 
 Only loggers below `io.runflat` are listed, and `root` is their parent. With the real root, `root=DEBUG` would not reach them, since they have a level of
 their own, and would enable the debug output of the S3 signer and of TLS, which this project does not keep free of credentials.
+
+## Variables
+
+Kafka's `ConfigTransformer` leaves an unresolved variable in the value, so a missing file of secrets would make `${dir:...}` the password. Only its pattern and the three
+providers are used. An empty value is an error too: an empty `log.retention.hours` would silently mean 3 days. An invalid substituted value is never quoted, since the variable may name a secret by mistake.

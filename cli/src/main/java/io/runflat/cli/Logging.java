@@ -62,6 +62,8 @@ final class Logging {
         Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
         root.addAppender(appender);
         root.setLevel(libraryLevel);
+        // A provider logs a stack trace before the failure that the node reports with the setting's name.
+        context.getLogger("org.apache.kafka.common.config.provider").setLevel(Level.OFF);
         context.getLogger(PRODUCT_LOGGER).setLevel(Level.toLevel(System.getProperty(LEVEL_PROPERTY), defaultLevel));
     }
 

@@ -6,12 +6,15 @@ import io.runflat.common.Endpoint;
 import io.runflat.common.PartitionId;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.control.log.CommittedMetadata;
+import io.runflat.control.protocol.AlterBrokerConfigsRequest;
 import io.runflat.control.protocol.AlterPartitionsRequest;
 import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterTopicConfigsRequest;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.control.protocol.Outcome;
 import io.runflat.controller.partition.SubstituteConfig;
+import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.CommitRule;
 import io.runflat.metadata.MetadataRecord;
@@ -54,6 +57,21 @@ class ClusterVersionTest {
         cluster.createPartition("topic", 1, 2, 3);
         assertThat(getFormatVersion(cluster.log.committed.getLast())).isEqualTo(ClusterVersion.LATEST);
         assertThat(cluster.getBroker(1).lifecycle.getImage().clusterVersion()).isEqualTo(ClusterVersion.LATEST);
+    }
+
+    @Test
+    void rejectsADynamicRetentionUntilEveryNodeIsUpgraded() {
+        var change =
+                new AlterTopicConfigsRequest.Change("log.retention.ms", AlterTopicConfigsRequest.Operation.SET, "1000");
+        var request = new AlterBrokerConfigsRequest(
+                List.of(new AlterBrokerConfigsRequest.Broker(BrokerOverrides.CLUSTER_DEFAULT, List.of(change), false)),
+                false);
+        assertThat(cluster.send(request).outcomes().getFirst().message()).contains("needs cluster version 4");
+
+        cluster.oldEndpoints.clear();
+        cluster.waitUntil(() -> cluster.getImage().clusterVersion() == ClusterVersion.LATEST, 2_000);
+
+        assertThat(cluster.send(request).outcomes().getFirst().isSuccess()).isTrue();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.runflat.integration;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,7 +8,11 @@ import io.runflat.bench.operations.ExternalClient;
 import io.runflat.local.Waits;
 import io.runflat.local.cluster.LocalCluster;
 import io.runflat.local.cluster.Node;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,6 +25,14 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.provider.DirectoryConfigProvider;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginCallbackHandler;
 import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule;
 import org.junit.jupiter.api.AfterAll;
@@ -111,6 +124,25 @@ class OAuthIT {
     }
 
     @Test
+    void sessionThatIsNotRenewedEndsWithItsToken() throws Exception {
+        try (Socket socket =
+                new Socket(InetAddress.getLoopbackAddress(), cluster.getNode(1).port())) {
+            callApi(socket, new SaslHandshakeRequestData().setMechanism("OAUTHBEARER"));
+            String message = "n,,\1auth=Bearer " + issuer.createToken("admin", "runflat") + "\1\1";
+            var login = new SaslAuthenticateResponseData(
+                    callApi(socket, new SaslAuthenticateRequestData().setAuthBytes(message.getBytes(UTF_8))),
+                    (short) 1);
+            assertThat(login.sessionLifetimeMs())
+                    .isBetween(1L, TimeUnit.SECONDS.toMillis(MockIssuer.TOKEN_LIFETIME_SECONDS));
+            callApi(socket, new MetadataRequestData());
+
+            Thread.sleep(login.sessionLifetimeMs() + 10);
+
+            assertThatThrownBy(() -> callApi(socket, new MetadataRequestData())).isInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
     void subjectIsThePrincipalOfAcls() {
         try (Admin admin = Admin.create(createSettings("alice", "runflat"))) {
             assertThatThrownBy(() ->
@@ -155,6 +187,20 @@ class OAuthIT {
         } finally {
             issuer.servesKeys = true;
         }
+    }
+
+    /** Uses version 1, and returns the response's body. */
+    private static ByteBufferAccessor callApi(Socket socket, ApiMessage body) throws IOException {
+        var header = new RequestHeaderData().setRequestApiKey(body.apiKey()).setRequestApiVersion((short) 1);
+        ByteBuffer payload = RequestUtils.serialize(header, (short) 1, body, (short) 1);
+        socket.getOutputStream()
+                .write(ByteBuffer.allocate(Integer.BYTES + payload.remaining())
+                        .putInt(payload.remaining())
+                        .put(payload)
+                        .array());
+        DataInputStream input = new DataInputStream(socket.getInputStream());
+        return new ByteBufferAccessor(
+                ByteBuffer.wrap(input.readNBytes(input.readInt())).position(Integer.BYTES));
     }
 
     private static Map<String, Object> createSettings(String subject, String audience) {

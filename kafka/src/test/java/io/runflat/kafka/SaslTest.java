@@ -424,6 +424,31 @@ class SaslTest {
         return client.callApi(createToken("\0" + user + "\0initial"), 2, SaslAuthenticateResponseData.class);
     }
 
+    @Test
+    void requestQuotaPostponesTheEndOfASessionByABoundedNumberOfRequests() {
+        try (TestBroker expiring = createBroker(1_000)) {
+            SecurityState state = new SecurityState();
+            state.setQuota(
+                    new QuotaKey(
+                            QuotaKey.Selector.create(QuotaKey.Match.DEFAULT, ""),
+                            QuotaKey.Selector.create(QuotaKey.Match.OMITTED, ""),
+                            QuotaKey.Type.REQUEST_PERCENTAGE),
+                    10_000L);
+            expiring.securityImage = state.createImage();
+            expiring.process.setClockReadNanos(10_000);
+            TestClient throttled = expiring.connectClient();
+            selectMechanism(throttled, "PLAIN");
+            throttled.callApi(createToken("\0admin\0initial"), 2, SaslAuthenticateResponseData.class);
+
+            for (int index = 0; index < 1_000; index++) {
+                throttled.sendRequest(new MetadataRequestData(), 12);
+            }
+
+            assertThat(throttled.isClosedWithin(20_000)).isFalse();
+            assertThat(throttled.isClosedWithin(40_000)).isTrue();
+        }
+    }
+
     private static TestBroker createBroker(long sessionLifetimeMs) {
         return createBroker(sessionLifetimeMs, null);
     }

@@ -37,6 +37,10 @@ final class SettingValues {
     private final ConfigVariables variables;
 
     private SettingValues(Map<String, String> entries) {
+        String providerNames = entries.getOrDefault(ConfigVariables.PROVIDERS_KEY, "");
+        if (!providerNames.isEmpty()) {
+            Settings.CONFIG_PROVIDERS.parseValue(providerNames);
+        }
         try {
             variables = new ConfigVariables(entries);
         } catch (IllegalArgumentException e) {

@@ -74,6 +74,7 @@ class ConfigProvidersTest {
                 "config.providers.file.param.allowed.path=DIR | Unknown setting config.providers.file.param.allowed.path",
                 "config.providers.env.class=com.example.Provider | Invalid config.providers.env.class: expected one of",
                 "config.providers=file,dir,env,other | Missing config.providers.other.class",
+                "config.providers=\"file,dir,env\" | a value takes no quotes",
                 "config.providers= | Unknown setting config.providers.file.class"
             })
     void rejectsWithTheSettingAndWithoutTheValue(String overrides, String expectedMessage) {
