@@ -18,27 +18,21 @@
   </files>
   <fileSets>
     <fileSet>
-      <directory>${project.basedir}/..</directory>
+      <directory>${project.build.directory}/archive</directory>
       <outputDirectory>.</outputDirectory>
-      <includes>
-        <include>CHANGELOG.md</include>
-        <include>LICENSE</include>
-        <include>README.md</include>
-        <include>deploy/**</include>
-        <include>docs/**</include>
-        <!-- The docs link to these. -->
-        <include>experiments/*/README.md</include>
-        <include>journal/**</include>
-        <include>spec/README.md</include>
-        <include>tools/fault-run/README.md</include>
-        <include>tools/mutations.toml</include>
-      </includes>
     </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
+      <!-- stage.xml copies these without their macOS and Windows libraries. -->
+      <excludes>
+        <exclude>at.yawk.lz4:lz4-java</exclude>
+        <exclude>com.github.luben:zstd-jni</exclude>
+        <exclude>org.apache.ratis:ratis-thirdparty-misc</exclude>
+        <exclude>org.xerial.snappy:snappy-java</exclude>
+      </excludes>
     </dependencySet>
   </dependencySets>
 </assembly>

@@ -8,7 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -20,11 +23,22 @@ class DistributionIT {
     Path directory;
 
     @Test
-    void archiveHasTheTargetOfEveryLinkAndNoBenchmarkTools() throws Exception {
+    void archiveHasTheTargetOfEveryLinkAndNoUnusedFiles() throws Exception {
         runCommand(directory, "tar", "--strip-components=1", "-xzf", System.getProperty("runflat.archive"));
         assertThat(directory.resolve("deploy/runflat@.service")).isRegularFile();
         assertThat(directory.resolve("deploy/Dockerfile")).isRegularFile();
         assertThat(directory.resolve("lib")).isDirectoryNotContaining("glob:**bench*");
+        assertThat(Stream.of("journal", "experiments", "tools/mutations.toml").map(directory::resolve))
+                .noneMatch(Files::exists);
+        for (Path file : LocalFiles.listTree(directory.resolve("lib"))) {
+            if (file.toString().endsWith(".jar")) {
+                try (JarFile jar = new JarFile(file.toFile())) {
+                    assertThat(jar.stream().map(JarEntry::getName))
+                            .as("entries of %s", file)
+                            .noneMatch(name -> name.matches(".*\\.(dll|dylib|jnilib)"));
+                }
+            }
+        }
 
         Pattern relativeLink = Pattern.compile("]\\((?!https?:)([^)#]+)");
         List<Path> pages = LocalFiles.listTree(directory).stream()
