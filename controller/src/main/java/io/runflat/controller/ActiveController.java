@@ -273,7 +273,12 @@ final class ActiveController {
             case ReportRemoteStoreRequest request ->
                 serveRequest(request, _ -> RemoteStorageControl.applyReport(writer, request), responder);
             case DescribeQuorumRequest request -> serveRequest(request, _ -> describeQuorum(), responder);
-            case AlterVotersRequest request -> voters.alterVoters(request, responder);
+            case AlterVotersRequest request ->
+                ChangeAuditor.auditChanges(
+                        writer, Objects.requireNonNullElse(request.caller(), responder.getPeer()), request, () -> {
+                            voters.alterVoters(request, responder);
+                            return request;
+                        });
             case CreateTopicsRequest request ->
                 deferredRequests.runOrDefer(
                         () -> brokers.hasStartingBroker()

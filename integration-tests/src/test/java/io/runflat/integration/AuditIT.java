@@ -85,7 +85,7 @@ class AuditIT {
         admin.deleteTopics(List.of("orders")).all().get();
 
         waitForEvent("'request'", "'CreateTopics'", "'validated'", "'orders'");
-        waitForEvent("'request'", "'User:admin'", "'DeleteTopics'", "'success'", "'results':[{'name':'orders'}]");
+        waitForEvent("'request'", "'User:admin'", "'DeleteTopics'", "'success'", "'results':[{'name':'orders'");
         waitForEvent("'change'", "'orders'", "'old':null", "'partitionCount':2,'replicationFactor':2");
         waitForEvent("'orders'", "'old':{'partitionCount':2},'new':{'partitionCount':3}");
         waitForEvent("'orders'", "'retention.ms':'1000'},'new':null");
@@ -173,6 +173,20 @@ class AuditIT {
         waitForEvent("'request'", "'User:node'", "'AlterBrokerConfigs'", "'success'", "'cordoned.log.dirs'");
         waitForEvent("'request'", "'User:node'", "'UnregisterBroker'", "'failure'", "'brokerId':1");
         waitForEvent("'denial'", "'User:intruder'", "'InternalRpc'", "super.users");
+    }
+
+    @Test
+    void logLevelDoesNotHideItsOwnChange() throws Exception {
+        for (String level : List.of("OFF", "INFO")) {
+            admin.incrementalAlterConfigs(Map.of(
+                            new ConfigResource(ConfigResource.Type.BROKER_LOGGER, "2"),
+                            Set.of(new AlterConfigOp(new ConfigEntry("io.runflat", level), AlterConfigOp.OpType.SET))))
+                    .all()
+                    .get();
+        }
+
+        waitForEvent("'change'", "'User:admin'", "'logger'", "'new':'OFF'");
+        waitForEvent("'change'", "'User:admin'", "'logger'", "'old':'OFF','new':'INFO'");
     }
 
     private static OperatorCommands createOperator(String commonName) throws Exception {

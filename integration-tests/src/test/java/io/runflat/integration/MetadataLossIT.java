@@ -72,6 +72,10 @@ class MetadataLossIT {
                         .all()
                         .get();
             }
+            assertThat(cluster.getNodes())
+                    .anySatisfy(node -> assertThat(node.getLogFile())
+                            .content()
+                            .containsPattern("\"AcceptMetadataLoss\".*\"new\":" + lostVersion));
             assertLogCountAfterRestart(cluster, commands, 1);
             topic.assertLogHasAcknowledgedValues();
         }

@@ -94,6 +94,10 @@ class VoterChangeIT {
             new CheckedTopic(cluster, "after").appendValues(100, 0);
             topic.assertLogHasAcknowledgedValues();
             assertThat(admin.listTopics().names().get()).contains("before", "five", "three", "after");
+            assertThat(cluster.getNodes())
+                    .anySatisfy(node -> assertThat(node.getLogFile())
+                            .content()
+                            .containsPattern("\"clientId\".*\"AlterVoters\".*\"old\".*\"new\".*" + FIRST_ADDED_ID));
         } finally {
             addedControllers.values().forEach(ExternalCommand::close);
         }

@@ -6,6 +6,7 @@ import io.runflat.common.audit.Caller;
 import io.runflat.common.audit.RecordComponents;
 import io.runflat.control.protocol.AllocateProducerIdsRequest;
 import io.runflat.control.protocol.AlterPartitionsRequest;
+import io.runflat.control.protocol.AlterVotersRequest;
 import io.runflat.control.protocol.ClientMessage;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ControllerRequest;
@@ -43,7 +44,9 @@ public final class AuditedResponder implements ControllerResponder {
 
     /** The broker that forwards a client's request records it itself. */
     public static ControllerResponder wrapResponder(ClientMessage.Request request, ControllerResponder responder) {
-        return request.caller() != null || EXEMPT_TYPES.contains(request.body().getClass())
+        boolean isForwarded = request.caller() != null
+                || (request.body() instanceof AlterVotersRequest change && change.caller() != null);
+        return isForwarded || EXEMPT_TYPES.contains(request.body().getClass())
                 ? responder
                 : new AuditedResponder(request, responder);
     }

@@ -88,6 +88,10 @@ public final class ChangeAuditor {
                 observeResource("credential", change.key(), () -> describeCredential(change.key()));
             case MetadataRecord.Quota change ->
                 observeResource("quota", change.key(), () -> describeQuota(change.key()));
+            case MetadataRecord.VoterSet voters -> {
+                Resource resource = new Resource("voters", "quorum", voters::target);
+                changes.put(List.of(resource.type()), new Change(resource, voters.current()));
+            }
             // These only accompany one of the changes above.
             case MetadataRecord.InitialLeaderEpoch _,
                     MetadataRecord.TopicTombstone _,

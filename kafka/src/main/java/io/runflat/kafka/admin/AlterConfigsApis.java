@@ -19,6 +19,7 @@ import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
@@ -132,8 +133,11 @@ public final class AlterConfigsApis implements ApiFamily {
             } else if (type == ConfigResource.Type.BROKER_LOGGER && replaceAll) {
                 errors.setError(Errors.INVALID_REQUEST, "Only IncrementalAlterConfigs changes a log level");
             } else if (type == ConfigResource.Type.BROKER_LOGGER) {
-                errors.reportExceptions(
-                        () -> loggers.alterLoggers(alteration.resourceName(), alteration.changes(), validateOnly));
+                errors.reportExceptions(() -> loggers.alterLoggers(
+                        alteration.resourceName(),
+                        alteration.changes(),
+                        validateOnly,
+                        Objects.requireNonNull(context.getOrigin().caller())));
             } else if (type == ConfigResource.Type.GROUP) {
                 addGroupChanges(alteration, replaceAll, groupBatch, context);
             } else if (type != ConfigResource.Type.TOPIC) {

@@ -1,5 +1,8 @@
 package io.runflat.kafka.admin;
 
+import io.runflat.common.audit.AuditEvent;
+import io.runflat.common.audit.AuditLog;
+import io.runflat.common.audit.Caller;
 import io.runflat.control.protocol.AlterTopicConfigsRequest.Change;
 import io.runflat.control.protocol.AlterTopicConfigsRequest.Operation;
 import io.runflat.kafka.config.LogLevels;
@@ -32,7 +35,7 @@ public record BrokerLoggers(int brokerId, LogLevels levels) {
     }
 
     /** Applies all changes or none. */
-    void alterLoggers(String resourceName, List<Change> changes, boolean validateOnly) {
+    void alterLoggers(String resourceName, List<Change> changes, boolean validateOnly, Caller caller) {
         checkBrokerId(resourceName);
         Set<String> loggerNames = levels.getLevels().keySet();
         Set<String> changedNames = new HashSet<>();
@@ -47,9 +50,20 @@ public record BrokerLoggers(int brokerId, LogLevels levels) {
             checkOperation(change);
         }
         if (!validateOnly) {
-            changes.forEach(change ->
-                    levels.setLevel(change.name(), change.operation() == Operation.SET ? change.value() : null));
+            changes.forEach(change -> applyChange(change, caller));
         }
+    }
+
+    private void applyChange(Change change, Caller caller) {
+        String oldLevel = levels.getLevels().get(change.name());
+        levels.setLevel(change.name(), change.operation() == Operation.SET ? change.value() : null);
+        AuditLog.recordChange(new AuditEvent("change", caller)
+                .addField("api", "IncrementalAlterConfigs")
+                .addField("outcome", "accepted")
+                .addField("resourceType", "logger")
+                .addField("resource", change.name())
+                .addField("old", oldLevel)
+                .addField("new", levels.getLevels().get(change.name())));
     }
 
     private static void checkOperation(Change change) {

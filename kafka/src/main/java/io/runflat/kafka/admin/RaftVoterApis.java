@@ -71,7 +71,11 @@ public final class RaftVoterApis implements ApiFamily {
         } else {
             alterVoters(
                     request.clusterId(),
-                    new AlterVotersRequest(request.voterId(), endpoints.getFirst(), /* isRetry= */ false),
+                    new AlterVotersRequest(
+                            request.voterId(),
+                            endpoints.getFirst(),
+                            /* isRetry= */ false,
+                            context.getOrigin().caller()),
                     context,
                     callback);
         }
@@ -80,7 +84,11 @@ public final class RaftVoterApis implements ApiFamily {
     private void removeVoter(RemoveRaftVoterRequestData request, RequestContext context) {
         alterVoters(
                 request.clusterId(),
-                new AlterVotersRequest(request.voterId(), null, /* isRetry= */ false),
+                new AlterVotersRequest(
+                        request.voterId(),
+                        null,
+                        /* isRetry= */ false,
+                        context.getOrigin().caller()),
                 context,
                 outcome -> context.buildResponse(
                         0,
@@ -121,7 +129,8 @@ public final class RaftVoterApis implements ApiFamily {
             if (outcome.error() == ControllerError.TIMED_OUT && outcome.message() == null) {
                 sendUntil(
                         deadlineMs,
-                        new AlterVotersRequest(request.voterId(), request.endpoint(), /* isRetry= */ true),
+                        new AlterVotersRequest(
+                                request.voterId(), request.endpoint(), /* isRetry= */ true, request.caller()),
                         context,
                         callback);
             } else {

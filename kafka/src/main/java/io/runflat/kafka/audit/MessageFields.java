@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.Message;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,9 @@ final class MessageFields {
     }
 
     private static boolean isResourceField(String name, @Nullable Object value) {
+        if (value instanceof Uuid topicId) {
+            return !topicId.equals(Uuid.ZERO_UUID);
+        }
         return value instanceof String
                 ? !name.equals("errorMessage")
                 : name.equals("partitionIndex") || name.equals("partitionId") || name.equals("lowWatermark");
