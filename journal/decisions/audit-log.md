@@ -29,3 +29,12 @@ None was chosen by a measurement.
 - Events bypass Logback, whose level an administrator can change and whose queue any client can fill.
 - An offset reset and the commit of a consumer with `assign()` are the same request. Recording all would flood the log, so only a
   connection's first commit to a group is recorded.
+
+## Checks on processes
+
+Three brokers on four shared cores, while one admin client changed `retention.ms` in a loop:
+
+| Run | Result |
+|---|---|
+| Four clients send 50,968 denied DeleteTopics requests in 15 s | Of their 101,936 events, 400 are printed and 101,536 counted. All 256 changes have their line |
+| Failing DeleteTopics requests for 30 s, a producer, and SIGKILL of the active controller | All 279 acknowledged changes have their line. So has the one whose request ended with `unknown` |
