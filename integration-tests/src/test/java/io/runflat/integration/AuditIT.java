@@ -180,7 +180,7 @@ class AuditIT {
         for (String level : List.of("OFF", "INFO")) {
             admin.incrementalAlterConfigs(Map.of(
                             new ConfigResource(ConfigResource.Type.BROKER_LOGGER, "2"),
-                            Set.of(new AlterConfigOp(new ConfigEntry("io.runflat", level), AlterConfigOp.OpType.SET))))
+                            Set.of(new AlterConfigOp(new ConfigEntry("root", level), AlterConfigOp.OpType.SET))))
                     .all()
                     .get();
         }
