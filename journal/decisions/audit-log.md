@@ -27,6 +27,8 @@ None was chosen by a measurement.
 - `JsonLine` does not use Gson: it stops reading a request when a field is full, and `common` has no JSON dependency.
 - Truncation alone would let a client hide a group's deletion behind padding, so successful results continue in further lines.
 - Events bypass Logback, whose level an administrator can change and whose queue any client can fill.
+- The first version took every DeleteRecords request at the controller for an operator's. Leaders also send it for retention, which
+  printed 1,000 lines in 100 s on 60 brokers. It is now audited only when a broker forwards it for a client.
 - An offset reset and the commit of a consumer with `assign()` are the same request. Recording all would flood the log, so only a
   connection's first commit to a group is recorded.
 

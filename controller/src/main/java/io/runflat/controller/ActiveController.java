@@ -65,7 +65,6 @@ import io.runflat.metadata.MetadataState;
 import io.runflat.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -274,11 +273,10 @@ final class ActiveController {
                 serveRequest(request, _ -> RemoteStorageControl.applyReport(writer, request), responder);
             case DescribeQuorumRequest request -> serveRequest(request, _ -> describeQuorum(), responder);
             case AlterVotersRequest request ->
-                ChangeAuditor.auditChanges(
-                        writer, Objects.requireNonNullElse(request.caller(), responder.getPeer()), request, () -> {
-                            voters.alterVoters(request, responder);
-                            return request;
-                        });
+                ChangeAuditor.auditChanges(writer, request.caller(), responder.getPeer(), request, () -> {
+                    voters.alterVoters(request, responder);
+                    return request;
+                });
             case CreateTopicsRequest request ->
                 deferredRequests.runOrDefer(
                         () -> brokers.hasStartingBroker()
@@ -375,10 +373,7 @@ final class ActiveController {
                     long recordCount = writer.getRecordCount();
                     long changeCount = writer.getChangeCount();
                     Supplier<@Nullable R> result = ChangeAuditor.auditChanges(
-                            writer,
-                            Objects.requireNonNullElse(stamp.caller(), responder.getPeer()),
-                            request,
-                            () -> handler.apply(request));
+                            writer, stamp.caller(), responder.getPeer(), request, () -> handler.apply(request));
                     if (writer.getChangeCount() > changeCount
                             && !access.changedIds().isEmpty()) {
                         resourceVersions.recordChange(access.changedIds(), writer.getWrittenVersion());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
+import io.runflat.local.Tasks;
 import io.runflat.local.Waits;
 import io.runflat.local.cluster.Node;
 import java.io.IOException;
@@ -21,10 +22,14 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
@@ -38,6 +43,7 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -173,6 +179,39 @@ class AuditIT {
         waitForEvent("'request'", "'User:node'", "'AlterBrokerConfigs'", "'success'", "'cordoned.log.dirs'");
         waitForEvent("'request'", "'User:node'", "'UnregisterBroker'", "'failure'", "'brokerId':1");
         waitForEvent("'denial'", "'User:intruder'", "'InternalRpc'", "super.users");
+    }
+
+    @Test
+    void deletionOfRecordsIsRecordedForAClientButNotForRetention() throws Exception {
+        TopicPartition partition = new TopicPartition("expiring", 0);
+        admin.createTopics(List.of(new NewTopic("expiring", 1, (short) 2).configs(Map.of("segment.bytes", "1024"))))
+                .all()
+                .get();
+        try (var producer =
+                new KafkaProducer<>(secure.createAdminSettings(), new StringSerializer(), new StringSerializer())) {
+            for (int index = 0; index < 10; index++) {
+                producer.send(new ProducerRecord<>("expiring", "x".repeat(900))).get();
+            }
+        }
+        admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(1)))
+                .all()
+                .get();
+        setTopicSetting("expiring", "retention.bytes", "1");
+        assertThat(Waits.waitUntil(JavaClients.TIMEOUT, () -> readStartOffset(partition) > 1))
+                .isTrue();
+        // The controller prints this event after any earlier one.
+        setTopicSetting("expiring", "retention.bytes", "2");
+        waitForEvent("'change'", "'expiring'", "'new':{'retention.bytes':'2'}");
+
+        assertThat(findEvents("'DeleteRecords'"))
+                .map(event -> event.get("principal").getAsString())
+                .containsExactly("User:admin", "User:admin");
+    }
+
+    private static long readStartOffset(TopicPartition partition) {
+        var result = admin.listOffsets(Map.of(partition, OffsetSpec.earliest()));
+        return Tasks.waitForResult(result.partitionResult(partition), JavaClients.TIMEOUT, "ListOffsets")
+                .offset();
     }
 
     @Test

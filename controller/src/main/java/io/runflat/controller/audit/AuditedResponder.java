@@ -11,12 +11,15 @@ import io.runflat.control.protocol.ClientMessage;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.ControllerRequest;
 import io.runflat.control.protocol.ControllerServices;
+import io.runflat.control.protocol.CreateTopicsRequest;
+import io.runflat.control.protocol.DeleteRecordsRequest;
 import io.runflat.control.protocol.DescribeQuorumRequest;
 import io.runflat.control.protocol.RegisterBrokerRequest;
 import io.runflat.control.protocol.ReportLoadRequest;
 import io.runflat.control.protocol.ReportPositionsRequest;
 import io.runflat.control.protocol.ReportRemoteStoreRequest;
 import io.runflat.controller.service.ControllerResponder;
+import io.runflat.metadata.TopicInfo;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +31,8 @@ public final class AuditedResponder implements ControllerResponder {
     private static final Set<Class<?>> EXEMPT_TYPES = Set.of(
             AllocateProducerIdsRequest.class,
             AlterPartitionsRequest.class,
+            // A leader stores the log start that its retention has raised.
+            DeleteRecordsRequest.class,
             DescribeQuorumRequest.class,
             RegisterBrokerRequest.class,
             ReportLoadRequest.class,
@@ -46,9 +51,14 @@ public final class AuditedResponder implements ControllerResponder {
     public static ControllerResponder wrapResponder(ClientMessage.Request request, ControllerResponder responder) {
         boolean isForwarded = request.caller() != null
                 || (request.body() instanceof AlterVotersRequest change && change.caller() != null);
-        return isForwarded || EXEMPT_TYPES.contains(request.body().getClass())
-                ? responder
-                : new AuditedResponder(request, responder);
+        return isForwarded || isInternal(request.body()) ? responder : new AuditedResponder(request, responder);
+    }
+
+    /** Returns whether {@code body}, unless it is forwarded for a client, is a query or a broker's own request. */
+    static boolean isInternal(ControllerRequest<?> body) {
+        return body instanceof CreateTopicsRequest creation
+                ? creation.topics().stream().allMatch(topic -> topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME))
+                : EXEMPT_TYPES.contains(body.getClass());
     }
 
     static String getApiName(ControllerRequest<?> body) {

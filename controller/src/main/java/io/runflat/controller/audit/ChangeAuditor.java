@@ -51,9 +51,21 @@ public final class ChangeAuditor {
         this.state = state;
     }
 
-    /** Returns the result of {@code handler}, which applies {@code request}. */
+    /**
+     * Returns the result of {@code handler}, which applies {@code request}.
+     *
+     * @param client null unless {@code peer} is a broker that forwards the request
+     */
     public static <R> R auditChanges(
-            MetadataWriter writer, Caller caller, ControllerRequest<?> request, Supplier<R> handler) {
+            MetadataWriter writer,
+            @Nullable Caller client,
+            Caller peer,
+            ControllerRequest<?> request,
+            Supplier<R> handler) {
+        if (client == null && AuditedResponder.isInternal(request)) {
+            return handler.get();
+        }
+        Caller caller = Objects.requireNonNullElse(client, peer);
         ChangeAuditor auditor = new ChangeAuditor(writer.getState());
         R result = writer.observeRecords(auditor::observeRecord, handler);
         auditor.recordChanges(() -> new AuditEvent("change", caller)
