@@ -18,6 +18,8 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -91,6 +93,18 @@ class FetchTest {
 
         assertThat(client.hasResponseWithin(1)).isTrue();
         assertThat(listOffsets(receiveResults().getFirst())).isEmpty();
+    }
+
+    @Test
+    void onlyTheFirstFetchAfterAnEpochQueryDoesNotWait() {
+        client.sendRequest(new OffsetForLeaderEpochRequestData(), 4);
+        client.sendRequest(createFetch(topic, createPosition(0, 0)), 18);
+        client.receiveResponse(OffsetForLeaderEpochResponseData.class);
+
+        assertThat(client.hasResponseWithin(1)).isTrue();
+        assertThat(listOffsets(receiveResults().getFirst())).isEmpty();
+        client.sendRequest(createFetch(topic, createPosition(0, 0)), 18);
+        assertThat(client.hasResponseWithin(100)).isFalse();
     }
 
     @Test

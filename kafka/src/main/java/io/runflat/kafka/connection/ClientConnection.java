@@ -54,6 +54,7 @@ public final class ClientConnection {
     private volatile boolean hasProducedWithoutAcks;
     private ClientSoftware producerSoftware = ClientSoftware.OTHER;
     private volatile boolean brokerStopping;
+    private boolean hasPositionQuery;
     private boolean draining;
     private boolean closed;
 
@@ -265,6 +266,14 @@ public final class ClientConnection {
         if (apiKey == ApiKeys.JOIN_GROUP) {
             hasJoinedGroup = true;
         }
+        hasPositionQuery |= apiKey == ApiKeys.OFFSET_FOR_LEADER_EPOCH || apiKey == ApiKeys.LIST_OFFSETS;
+    }
+
+    /** Returns whether an OffsetForLeaderEpoch or ListOffsets request has arrived since the previous call. */
+    public boolean takePositionQuery() {
+        boolean result = hasPositionQuery;
+        hasPositionQuery = false;
+        return result;
     }
 
     /** Thread-safe. */

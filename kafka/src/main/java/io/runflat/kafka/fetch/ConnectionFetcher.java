@@ -151,7 +151,11 @@ final class ConnectionFetcher {
     }
 
     private void startOperation(FetchOperation started, FetchRequestData data) {
-        int maxWaitMs = data.minBytes() <= 0 ? 0 : Math.clamp(data.maxWaitMs(), 0, getWaitLimitMs());
+        // A consumer can send this request before it has the position of a new or moved partition. It cannot add that
+        // partition until the response arrives.
+        boolean mayLackPartition = connection.takePositionQuery();
+        int maxWaitMs =
+                data.minBytes() <= 0 || mayLackPartition ? 0 : Math.clamp(data.maxWaitMs(), 0, getWaitLimitMs());
         long nowMs = loop.getClock().getMonotonicMs();
         operation = started;
         waitDeadlineMs = nowMs + maxWaitMs;

@@ -26,6 +26,9 @@ public abstract sealed class TrainingClient permits TrainingProducer, TrainingCo
     private static final Logger LOG = LoggerFactory.getLogger(TrainingClient.class);
     private static final long RETRY_BACKOFF_MS = 20;
 
+    /** Selects the brokers' code paths for the Java client. */
+    private static final String SOFTWARE_NAME = "apache-kafka-java";
+
     private final IntFunction<SocketAddress> getAddress;
     private final Map<Integer, TrainingConnection> connectionsByPort = new HashMap<>();
     private final AtomicLong roundCount = new AtomicLong();
@@ -83,7 +86,7 @@ public abstract sealed class TrainingClient permits TrainingProducer, TrainingCo
             connectionsByPort.put(port, connection);
             connection.exchangeMessages(
                     new ApiVersionsRequestData()
-                            .setClientSoftwareName("training")
+                            .setClientSoftwareName(SOFTWARE_NAME)
                             .setClientSoftwareVersion("1"),
                     4);
         }

@@ -12,7 +12,7 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 
-/** A blocking connection with one request in flight. Kafka's own clients cannot use a Unix domain socket. */
+/** A blocking connection. Kafka's own clients cannot use a Unix domain socket. */
 final class TrainingConnection implements AutoCloseable {
     private final SocketChannel channel;
     private final DataInputStream input;
@@ -25,7 +25,12 @@ final class TrainingConnection implements AutoCloseable {
 
     /** @throws IOException also if the response has an error code */
     <T> T sendRequest(ApiMessage request, int version, Class<T> responseType) throws IOException {
-        AbstractResponse response = exchangeMessages(request, version);
+        return readSuccess(writeRequest(request, version), responseType);
+    }
+
+    /** Reads the response to the oldest request in flight, and throws if it has an error code. */
+    <T> T readSuccess(RequestHeader header, Class<T> responseType) throws IOException {
+        AbstractResponse response = readResponse(header);
         if (response.errorCounts().keySet().stream().anyMatch(error -> error.code() != 0)) {
             throw new IOException(response.apiKey() + " failed with " + response.errorCounts());
         }
@@ -33,6 +38,10 @@ final class TrainingConnection implements AutoCloseable {
     }
 
     AbstractResponse exchangeMessages(ApiMessage request, int version) throws IOException {
+        return readResponse(writeRequest(request, version));
+    }
+
+    RequestHeader writeRequest(ApiMessage request, int version) throws IOException {
         RequestHeader header =
                 new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, "training", correlationId++);
         ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
@@ -40,6 +49,10 @@ final class TrainingConnection implements AutoCloseable {
         while (body.hasRemaining()) {
             channel.write(frame);
         }
+        return header;
+    }
+
+    private AbstractResponse readResponse(RequestHeader header) throws IOException {
         byte[] response = new byte[input.readInt()];
         input.readFully(response);
         return AbstractResponse.parseResponse(ByteBuffer.wrap(response), header);

@@ -11,12 +11,21 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.requests.FetchMetadata;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.RequestHeader;
 
 /** Reads every partition through incremental fetch sessions, and starts at offset 0 again after each error. */
 final class TrainingConsumer extends TrainingClient {
     private static final int MAX_WAIT_MS = 20;
+
+    /** A consumer sends OffsetForLeaderEpoch behind its Fetch after each change of a leader. */
+    private static final int FETCHES_PER_EPOCH_QUERY = 50;
+
     private static final int MAX_PARTITION_BYTES = 64 * 1024;
 
     private final Map<Integer, FetchMetadata> sessionsByPort = new HashMap<>();
@@ -40,8 +49,15 @@ final class TrainingConsumer extends TrainingClient {
                             .setPartitions(leader.getValue().stream()
                                     .map(this::createFetchPartition)
                                     .toList())));
-            FetchResponseData response =
-                    getConnection(leader.getKey()).sendRequest(request, 18, FetchResponseData.class);
+            TrainingConnection connection = getConnection(leader.getKey());
+            RequestHeader fetchHeader = connection.writeRequest(request, 18);
+            RequestHeader queryHeader = session.epoch() % FETCHES_PER_EPOCH_QUERY == 0
+                    ? connection.writeRequest(createEpochQuery(leader.getValue()), 4)
+                    : null;
+            FetchResponseData response = connection.readSuccess(fetchHeader, FetchResponseData.class);
+            if (queryHeader != null) {
+                connection.readSuccess(queryHeader, OffsetForLeaderEpochResponseData.class);
+            }
             sessionsByPort.put(leader.getKey(), new FetchMetadata(response.sessionId(), session.epoch() + 1));
             response.responses().stream()
                     .flatMap(topicResponse -> topicResponse.partitions().stream())
@@ -55,6 +71,20 @@ final class TrainingConsumer extends TrainingClient {
     void resetSessions() {
         sessionsByPort.clear();
         nextOffsets.clear();
+    }
+
+    private static OffsetForLeaderEpochRequestData createEpochQuery(List<MetadataResponsePartition> partitions) {
+        OffsetForLeaderEpochRequestData request = new OffsetForLeaderEpochRequestData();
+        request.topics()
+                .add(new OffsetForLeaderTopic()
+                        .setTopic(TOPIC_NAME)
+                        .setPartitions(partitions.stream()
+                                .map(partition -> new OffsetForLeaderPartition()
+                                        .setPartition(partition.partitionIndex())
+                                        .setCurrentLeaderEpoch(partition.leaderEpoch())
+                                        .setLeaderEpoch(0))
+                                .toList()));
+        return request;
     }
 
     private FetchPartition createFetchPartition(MetadataResponsePartition partition) {

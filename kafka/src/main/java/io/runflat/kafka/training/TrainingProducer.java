@@ -2,6 +2,7 @@ package io.runflat.kafka.training;
 
 import java.io.IOException;
 import java.net.SocketAddress;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -19,11 +20,16 @@ import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.utils.Utils;
 
 /** An idempotent producer that sends a small batch to each partition in every round. */
 final class TrainingProducer extends TrainingClient {
     private static final int RECORDS_PER_BATCH = 2;
+
+    /** Requests in flight. A handover then finds uncommitted batches, which are truncated or retried as duplicates. */
+    private static final int PIPELINE_DEPTH = 3;
+
     private static final int RANDOM_BYTES_PER_RECORD = 100;
     private static final int REQUEST_TIMEOUT_MS = 30_000;
     /** Bounds the data that a fast machine writes. */
@@ -49,24 +55,36 @@ final class TrainingProducer extends TrainingClient {
         }
         for (var leader : topic.partitionsByLeaderPort().entrySet()) {
             List<MetadataResponsePartition> partitions = leader.getValue();
-            ProduceRequestData request =
-                    new ProduceRequestData().setAcks((short) -1).setTimeoutMs(REQUEST_TIMEOUT_MS);
-            request.topicData()
-                    .add(new TopicProduceData()
-                            .setTopicId(topic.id())
-                            .setPartitionData(partitions.stream()
-                                    .map(partition -> createBatch(partition.partitionIndex()))
-                                    .toList()));
-            getConnection(leader.getKey()).sendRequest(request, 13, ProduceResponseData.class);
-            partitions.forEach(
-                    partition -> nextSequences.merge(partition.partitionIndex(), RECORDS_PER_BATCH, Integer::sum));
+            TrainingConnection connection = getConnection(leader.getKey());
+            List<RequestHeader> headers = new ArrayList<>();
+            for (int requestIndex = 0; requestIndex < PIPELINE_DEPTH; requestIndex++) {
+                headers.add(connection.writeRequest(createRequest(topic, partitions, requestIndex), 13));
+            }
+            for (RequestHeader header : headers) {
+                connection.readSuccess(header, ProduceResponseData.class);
+                partitions.forEach(
+                        partition -> nextSequences.merge(partition.partitionIndex(), RECORDS_PER_BATCH, Integer::sum));
+            }
         }
         Utils.sleep(LINGER_MS);
     }
 
+    private ProduceRequestData createRequest(
+            Topic topic, List<MetadataResponsePartition> partitions, int inFlightCount) {
+        ProduceRequestData request =
+                new ProduceRequestData().setAcks((short) -1).setTimeoutMs(REQUEST_TIMEOUT_MS);
+        request.topicData()
+                .add(new TopicProduceData()
+                        .setTopicId(topic.id())
+                        .setPartitionData(partitions.stream()
+                                .map(partition -> createBatch(partition.partitionIndex(), inFlightCount))
+                                .toList()));
+        return request;
+    }
+
     /** A retry must have the same bytes as the first attempt. */
-    private PartitionProduceData createBatch(int partitionIndex) {
-        int sequence = nextSequences.getOrDefault(partitionIndex, 0);
+    private PartitionProduceData createBatch(int partitionIndex, int inFlightCount) {
+        int sequence = nextSequences.getOrDefault(partitionIndex, 0) + inFlightCount * RECORDS_PER_BATCH;
         SplittableRandom random = new SplittableRandom(((long) partitionIndex << Integer.SIZE) + sequence);
         SimpleRecord[] records = Stream.generate(() -> createRecord(random))
                 .limit(RECORDS_PER_BATCH)
