@@ -86,6 +86,11 @@ final class ForwardingClient implements ConnectionListener {
         return peerTimeMs;
     }
 
+    /** Returns whether the connection is open and {@link #getPeerTimeMs} has a value, however old. */
+    boolean hasPeerTime() {
+        return !closed && peerTimeExpiryMs != Long.MIN_VALUE;
+    }
+
     boolean canPipeline() {
         return unansweredBytes < MAX_UNANSWERED_BYTES;
     }
@@ -180,7 +185,7 @@ final class ForwardingClient implements ConnectionListener {
         return shard.getLoop().getClock().getMonotonicMs() < peerTimeExpiryMs;
     }
 
-    private void probeIfNeeded() {
+    void probeIfNeeded() {
         if (!probeOpen && !hasRecentPeerTime()) {
             probeOpen = true;
             probeStartMs = shard.getTimeMs();
