@@ -40,6 +40,7 @@ final class SecureCluster implements AutoCloseable {
     final Path directory;
     final Path authorityFile;
     final LocalCluster cluster;
+    final MonitoringClient firstBroker;
     private final X509Bundle authority;
 
     SecureCluster(Path directory) throws Exception {
@@ -68,6 +69,7 @@ final class SecureCluster implements AutoCloseable {
                         "group.initial.rebalance.delay.ms", "0",
                         "offsets.topic.num.partitions", "2")
                 .forEach((key, value) -> options.setProperty(Node::isBroker, key, value));
+        firstBroker = MonitoringClient.configureListeners(options, List.of(1)).get(1);
         cluster = LocalCluster.startCluster(options);
     }
 

@@ -17,7 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -140,6 +142,36 @@ class SecurityIT {
         secure.runTool(AclCommand.class, "--remove", "--force", grant);
         assertThat(admin.describeAcls(AclBindingFilter.ANY).values().get())
                 .noneMatch(acl -> acl.entry().principal().equals("User:billing"));
+    }
+
+    @Test
+    void topNamesAUserOverTlsAndTheMetricsListenerDoesNot() throws Exception {
+        String name = "metered";
+        createUserAndTopic(name, AclOperation.WRITE);
+        Path configFile = Files.writeString(
+                directory.resolve("top.properties"),
+                Files.readString(secure.cluster.getNode(1).getConfigFile()) + "\nsecurity.protocol=SSL\n");
+        try (var producer = createProducer(secure.createSaslSettings("SCRAM-SHA-512", name, PASSWORD));
+                var producerThread = Executors.newSingleThreadScheduledExecutor()) {
+            producer.send(new ProducerRecord<>(name, "value")).get();
+            var _ = producerThread.scheduleAtFixedRate(
+                    () -> {
+                        var _ = producer.send(new ProducerRecord<>(name, "value"));
+                    },
+                    0,
+                    20,
+                    TimeUnit.MILLISECONDS);
+
+            assertThat(new OperatorCommands(directory, configFile)
+                            .runCommand(0, "cluster", "top", "--interval=1s")
+                            .getAsJsonObject("traffic")
+                            .get("users")
+                            .toString())
+                    .contains(name);
+            assertThat(secure.firstBroker.sendRequest("GET", "/overview.json").body())
+                    .contains("\"name\":\"" + name, "\"users\":null")
+                    .doesNotContain("\"load\":null");
+        }
     }
 
     @ParameterizedTest

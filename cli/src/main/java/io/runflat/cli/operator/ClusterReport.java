@@ -55,8 +55,7 @@ record ClusterReport(
             String connectionArguments) {
         ClusterImage image = state.image();
         List<Integer> searchAwaitedIds = state.getSearchAwaitedBrokers();
-        ClusterAssessment cluster =
-                ClusterAssessment.assessCluster(image, state.getStalledPartitions(), controllers, statuses);
+        ClusterAssessment cluster = ClusterAssessment.assessCluster(image, state.getStalledPartitions(), statuses);
         Map<PartitionId, ElectionStatus> elections = state.getElections();
         List<ElectionWait> electionWaits = cluster.offline().stream()
                 .map(partition -> ElectionWait.describeWait(
@@ -67,7 +66,7 @@ record ClusterReport(
                 .toList();
         return new ClusterReport(
                 clusterId,
-                cluster.getHealth(),
+                cluster.getHealth(controllers),
                 image.version(),
                 image.clusterVersion(),
                 controllers,

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the active controller and all brokers in parallel, and blocks for about 2 s at most. Not thread-safe. */
@@ -35,7 +36,18 @@ final class ClusterReader {
             List<ControllerSummary> controllers,
             Set<PartitionId> stalledIds,
             @Nullable BalancerStatus balancer,
-            Map<Integer, BrokerActivity> activities) {}
+            Map<Integer, BrokerActivity> activities) {
+        /** Counts the high watermarks and the committed offsets. */
+        long countOffsets() {
+            return activities.values().stream()
+                    .flatMap(activity -> Stream.ofNullable(activity.offsets()))
+                    .flatMap(offsets -> Stream.concat(
+                            offsets.highWatermarks().stream(),
+                            offsets.groups().stream().map(BrokerActivity.GroupOffsets::committed)))
+                    .mapToLong(topic -> topic.offsets().size())
+                    .sum();
+        }
+    }
 
     private final BrokerLifecycle lifecycle;
     private final Transport transport;

@@ -33,6 +33,7 @@ record Overview(
         TrafficRates.@Nullable Ranking clients,
         TrafficRates.@Nullable Ranking users,
         GroupLags lags,
+        long lagAgeMs,
         List<Point> history) {
     /** The most rows of each list of names or partitions. */
     static final int MAX_ROW_COUNT = 8;

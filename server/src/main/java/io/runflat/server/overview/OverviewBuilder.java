@@ -23,7 +23,9 @@ final class OverviewBuilder {
     private final String clusterId;
     private final int brokerId;
     private final ActivityHistory history;
+    private final AssessmentCache assessments = new AssessmentCache();
     private GroupLags lags = new GroupLags(List.of(), 0, false);
+    private long lagTimeMs;
 
     OverviewBuilder(String clusterId, int brokerId, ActivityHistory history) {
         this.clusterId = clusterId;
@@ -33,27 +35,26 @@ final class OverviewBuilder {
 
     /** A reading without offsets keeps the previous lags. */
     Overview buildOverview(ClusterReader.Reading reading, boolean exposesClientNames, long nowMs) {
-        updateLags(reading);
+        updateLags(reading, nowMs);
         Map<Integer, BrokerActivity> activities = new HashMap<>(reading.activities());
         activities.replaceAll((_, activity) -> activity.removeOffsets());
         Map<Integer, ActivityInterval> intervals = history.addSample(nowMs, activities);
         ClusterImage image = reading.image();
-        ClusterAssessment cluster =
-                ClusterAssessment.assessCluster(image, reading.stalledIds(), reading.controllers(), Map.of());
+        ClusterAssessment cluster = assessments.getAssessment(reading);
         List<Overview.Broker> brokers = cluster.brokers().stream()
                 .map(broker -> describeBroker(broker, activities.get(broker.id()), intervals.get(broker.id())))
                 .toList();
         // The metadata shows a failure only after the controller has decided on it.
         boolean hasUndecidedFailure =
                 !reading.isControllerActive() || !brokers.stream().allMatch(Overview.Broker::healthy);
-        ClusterHealth health = cluster.getHealth();
+        ClusterHealth health = cluster.getHealth(reading.controllers());
         TrafficRates traffic = TrafficRates.computeRates(intervals.values(), Overview.MAX_ROW_COUNT);
         return new Overview(
                 clusterId,
                 brokerId,
                 health == ClusterHealth.HEALTHY && hasUndecidedFailure ? ClusterHealth.DEGRADED : health,
                 reading.isControllerActive(),
-                cluster.controllers(),
+                reading.controllers(),
                 brokers,
                 image.topics().size(),
                 new Overview.Partitions(
@@ -69,10 +70,19 @@ final class OverviewBuilder {
                 exposesClientNames ? escapeNames(traffic.clients()) : null,
                 exposesClientNames ? escapeNames(traffic.users()) : null,
                 lags,
+                nowMs - lagTimeMs,
                 history.getPoints());
     }
 
-    private void updateLags(ClusterReader.Reading reading) {
+    /** Frees the samples and the metadata once the last viewer has left. */
+    void removeExpiredState(long nowMs) {
+        history.removeExpiredSamples(nowMs);
+        if (!history.hasSample()) {
+            assessments.clear();
+        }
+    }
+
+    private void updateLags(ClusterReader.Reading reading, long nowMs) {
         List<BrokerActivity.Offsets> offsets = reading.activities().values().stream()
                 .map(BrokerActivity::offsets)
                 .filter(Objects::nonNull)
@@ -83,6 +93,7 @@ final class OverviewBuilder {
                     || offsetsTopic.partitions().stream()
                             .allMatch(partition -> reading.activities().containsKey(partition.leader()));
             lags = GroupLags.computeLags(reading.image(), offsets, hasAllCoordinators);
+            lagTimeMs = nowMs;
         }
     }
 

@@ -23,8 +23,12 @@ public final class OverviewCollector {
     private static final Clock CLOCK = Clock.SYSTEM;
     private static final long MIN_INTERVAL_MS = 1_000;
 
-    /** Listing offsets takes time on the shards of every broker. */
-    private static final long OFFSET_INTERVAL_MS = 10_000;
+    private static final long MAX_INTERVAL_MS = 10_000;
+    private static final long MIN_OFFSET_INTERVAL_MS = 10_000;
+    private static final long MAX_OFFSET_INTERVAL_MS = 60_000;
+
+    /** Listing offsets takes time on the shards of every broker, so a cluster with more of them is read less often. */
+    private static final int OFFSETS_PER_MS = 10;
 
     /** The pause after a collection relative to its CPU time, which grows with the number of partitions. */
     private static final int PAUSE_FACTOR = 10;
@@ -78,16 +82,16 @@ public final class OverviewCollector {
         ClusterReader.Reading reading = reader.readCluster(includesOffsets);
         long nowMs = CLOCK.getMonotonicMs();
         if (includesOffsets) {
-            nextOffsetTimeMs = nowMs + OFFSET_INTERVAL_MS;
+            nextOffsetTimeMs = nowMs
+                    + Math.clamp(
+                            reading.countOffsets() / OFFSETS_PER_MS, MIN_OFFSET_INTERVAL_MS, MAX_OFFSET_INTERVAL_MS);
         }
         Overview overview = builder.buildOverview(
                 reading, config.exposesClientNames(reading.image().security().acls()), nowMs);
         byte[] json = JSON.toJson(overview).getBytes(StandardCharsets.UTF_8);
         long cpuMs = (CLOCK.getThreadCpuNanos() - startCpuNanos) / 1_000_000;
-        expiryTimeMs = CLOCK.getMonotonicMs() + Math.clamp(PAUSE_FACTOR * cpuMs, MIN_INTERVAL_MS, OFFSET_INTERVAL_MS);
-        // Frees the samples after the last viewer has left.
-        worker.scheduleMs(
-                ActivityHistory.MAX_SAMPLE_AGE_MS, () -> history.removeExpiredSamples(CLOCK.getMonotonicMs()));
+        expiryTimeMs = CLOCK.getMonotonicMs() + Math.clamp(PAUSE_FACTOR * cpuMs, MIN_INTERVAL_MS, MAX_INTERVAL_MS);
+        worker.scheduleMs(ActivityHistory.MAX_SAMPLE_AGE_MS, () -> builder.removeExpiredState(CLOCK.getMonotonicMs()));
         return json;
     }
 }

@@ -5,6 +5,8 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.Impairment;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.Substitute;
+import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.status.BrokerStatus;
 import java.util.HashMap;
 import java.util.List;
@@ -44,14 +46,18 @@ public record BrokerSummary(
         private long leaderCount;
     }
 
-    static List<BrokerSummary> describeBrokers(
-            ClusterImage image, List<NamedPartition> partitions, Map<Integer, BrokerStatus> statuses) {
+    static List<BrokerSummary> describeBrokers(ClusterImage image, Map<Integer, BrokerStatus> statuses) {
         Map<Integer, RoleCounts> counts = new HashMap<>();
-        for (NamedPartition partition : partitions) {
-            PartitionInfo info = partition.info();
-            info.getAssignedReplicas().forEach(brokerId -> getCounts(counts, brokerId).replicaCount++);
-            info.substitutes().forEach(substitute -> getCounts(counts, substitute.brokerId()).substituteCount++);
-            getCounts(counts, info.leader()).leaderCount++;
+        for (TopicInfo topic : image.topics().values()) {
+            for (PartitionInfo info : topic.partitions()) {
+                for (int brokerId : info.getAssignedReplicas()) {
+                    getCounts(counts, brokerId).replicaCount++;
+                }
+                for (Substitute substitute : info.substitutes()) {
+                    getCounts(counts, substitute.brokerId()).substituteCount++;
+                }
+                getCounts(counts, info.leader()).leaderCount++;
+            }
         }
         return image.brokers().values().stream()
                 .map(broker -> describeBroker(image, broker, statuses.get(broker.id()), getCounts(counts, broker.id())))

@@ -3,14 +3,15 @@ package io.runflat.server.status;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.replication.status.BrokerStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** The nodes of a cluster, and its partitions that need attention. */
+/** The brokers of a cluster, and its partitions that need attention. */
 public record ClusterAssessment(
-        List<ControllerSummary> controllers,
         List<BrokerSummary> brokers,
         int partitionCount,
         List<NamedPartition> offline,
@@ -22,27 +23,30 @@ public record ClusterAssessment(
 
     /** {@code statuses} only add the paths of the directories. */
     public static ClusterAssessment assessCluster(
-            ClusterImage image,
-            Set<PartitionId> stalledIds,
-            List<ControllerSummary> controllers,
-            Map<Integer, BrokerStatus> statuses) {
-        List<NamedPartition> partitions = NamedPartition.listPartitions(image, stalledIds);
-        return new ClusterAssessment(
-                controllers,
-                BrokerSummary.describeBrokers(image, partitions, statuses),
-                partitions.size(),
-                selectPartitions(partitions, NamedPartition::isOffline),
-                selectPartitions(partitions, partition -> !partition.isOffline() && partition.isBelowMinIsr(image)),
-                selectPartitions(
-                        partitions, partition -> partition.isUnderReplicated(image) && !partition.isBelowMinIsr(image)),
-                selectPartitions(
-                        partitions,
-                        partition -> !partition.getDamagedReplicas(image).isEmpty()),
-                selectPartitions(partitions, NamedPartition::isReassigning),
-                selectPartitions(partitions, NamedPartition::hasSubstitutes));
+            ClusterImage image, Set<PartitionId> stalledIds, Map<Integer, BrokerStatus> statuses) {
+        Set<PartitionId> damagedIds = image.brokers().values().stream()
+                .flatMap(broker -> broker.directories().stream())
+                .flatMap(directory -> Stream.ofNullable(directory.damagedPartitions()))
+                .flatMap(List::stream)
+                .collect(Collectors.toSet());
+        ClusterAssessment cluster = new ClusterAssessment(
+                BrokerSummary.describeBrokers(image, statuses),
+                image.topics().values().stream()
+                        .mapToInt(topic -> topic.partitions().size())
+                        .sum(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>());
+        // A list of all partitions would lengthen the garbage collections of the broker that serves the overview page.
+        NamedPartition.forEachPartition(
+                image, stalledIds, partition -> cluster.addPartition(partition, image, damagedIds));
+        return cluster;
     }
 
-    public ClusterHealth getHealth() {
+    public ClusterHealth getHealth(List<ControllerSummary> controllers) {
         if (!offline.isEmpty()
                 || !belowMinIsr.isEmpty()
                 || brokers.stream().allMatch(broker -> broker.state().equals("fenced"))) {
@@ -55,8 +59,25 @@ public record ClusterAssessment(
         return isRedundant ? ClusterHealth.HEALTHY : ClusterHealth.DEGRADED;
     }
 
-    private static List<NamedPartition> selectPartitions(
-            List<NamedPartition> partitions, Predicate<NamedPartition> condition) {
-        return partitions.stream().filter(condition).toList();
+    private void addPartition(NamedPartition partition, ClusterImage image, Set<PartitionId> damagedIds) {
+        boolean isBelowMinIsr = partition.isBelowMinIsr(image);
+        if (partition.isOffline()) {
+            offline.add(partition);
+        } else if (isBelowMinIsr) {
+            belowMinIsr.add(partition);
+        }
+        if (!isBelowMinIsr && partition.isUnderReplicated(image)) {
+            underReplicated.add(partition);
+        }
+        if (damagedIds.contains(partition.id())
+                && !partition.getDamagedReplicas(image).isEmpty()) {
+            damaged.add(partition);
+        }
+        if (partition.isReassigning()) {
+            reassigning.add(partition);
+        }
+        if (partition.hasSubstitutes()) {
+            substituted.add(partition);
+        }
     }
 }

@@ -9,12 +9,14 @@ import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
 import io.runflat.metadata.Substitute;
+import io.runflat.metadata.TopicInfo;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** A partition with the name of its topic. It is {@code stalled} if it cannot commit although its ISR allows it. */
 public record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean stalled) {
@@ -69,21 +71,24 @@ public record NamedPartition(String topic, PartitionId id, PartitionInfo info, b
 
     /** In order of topic name and index. */
     public static List<NamedPartition> listPartitions(ClusterImage image) {
-        return image.topicsByName().values().stream()
-                .flatMap(topic -> IntStream.range(0, topic.partitions().size())
-                        .mapToObj(index -> new NamedPartition(
-                                topic.name(),
-                                new PartitionId(topic.id(), index),
-                                topic.partitions().get(index))))
-                .toList();
+        return listPartitions(image, Set.of());
     }
 
     /** Like {@link #listPartitions(ClusterImage)}, and marks the partitions of {@code stalledIds}. */
     public static List<NamedPartition> listPartitions(ClusterImage image, Set<PartitionId> stalledIds) {
-        return listPartitions(image).stream()
-                .map(partition -> new NamedPartition(
-                        partition.topic, partition.id, partition.info, stalledIds.contains(partition.id)))
-                .toList();
+        List<NamedPartition> partitions = new ArrayList<>();
+        forEachPartition(image, stalledIds, partitions::add);
+        return partitions;
+    }
+
+    static void forEachPartition(ClusterImage image, Set<PartitionId> stalledIds, Consumer<NamedPartition> visitor) {
+        for (TopicInfo topic : image.topicsByName().values()) {
+            int index = 0;
+            for (PartitionInfo info : topic.partitions()) {
+                PartitionId id = new PartitionId(topic.id(), index++);
+                visitor.accept(new NamedPartition(topic.name(), id, info, stalledIds.contains(id)));
+            }
+        }
     }
 
     public boolean isOffline() {
@@ -99,9 +104,7 @@ public record NamedPartition(String topic, PartitionId id, PartitionInfo info, b
      * does.
      */
     public boolean isUnderReplicated(ClusterImage image) {
-        return getWritableIsr(image).stream()
-                        .filter(info.getCompleteAssignedIsr()::contains)
-                        .count()
+        return countWritable(image, info.getCompleteAssignedIsr())
                 < info.getAssignedReplicas().size() - info.addingReplicas().size();
     }
 
@@ -110,7 +113,7 @@ public record NamedPartition(String topic, PartitionId id, PartitionInfo info, b
     }
 
     public boolean isBelowMinIsr(ClusterImage image) {
-        return stalled || getWritableIsr(image).size() < info.minInsyncReplicas();
+        return stalled || countWritable(image, info.isr()) < info.minInsyncReplicas();
     }
 
     /**
@@ -172,8 +175,21 @@ public record NamedPartition(String topic, PartitionId id, PartitionInfo info, b
     /** The ISR never shrinks below its minimum, so it can contain members that store nothing. */
     private List<Integer> getWritableIsr(ClusterImage image) {
         return info.isr().stream()
-                .filter(brokerId -> getBroker(image, brokerId).isWritable(info.getDirectoryId(brokerId)))
+                .filter(brokerId -> isWritable(image, brokerId))
                 .toList();
+    }
+
+    /** Runs for every partition of the cluster at each update of the overview page, so it allocates no stream. */
+    private int countWritable(ClusterImage image, List<Integer> brokerIds) {
+        int count = 0;
+        for (int brokerId : brokerIds) {
+            count += isWritable(image, brokerId) ? 1 : 0;
+        }
+        return count;
+    }
+
+    private boolean isWritable(ClusterImage image, int brokerId) {
+        return getBroker(image, brokerId).isWritable(info.getDirectoryId(brokerId));
     }
 
     /** A broker that has a replica cannot be unregistered. */

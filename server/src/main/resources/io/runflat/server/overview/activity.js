@@ -10,13 +10,13 @@ function createTotal(title, value, severity = "") {
   return createElement("div", { class: "total" }, createSpan("muted", title), createSpan(`value ${severity}`, value));
 }
 
-export function renderTotals({ brokers, partitions, topicCount, total, produceP99Ms }) {
+export function renderTotals({ brokers, partitions, total, produceP99Ms }) {
   const healthyCount = brokers.filter((broker) => broker.healthy).length;
   const unavailableCount = partitions.offline.count + partitions.belowMinIsr.count;
   const underReplicatedCount = partitions.underReplicated.count;
   return [
     createTotal("Healthy brokers", `${healthyCount} of ${brokers.length}`, healthyCount < brokers.length ? "warning" : ""),
-    createTotal(`Partitions in ${formatQuantity(topicCount, "topic")}`, formatCount(partitions.count)),
+    createTotal("Partitions", formatCount(partitions.count)),
     createTotal("Unavailable", formatCount(unavailableCount), unavailableCount > 0 ? "critical" : ""),
     createTotal("Under-replicated", formatCount(underReplicatedCount), underReplicatedCount > 0 ? "warning" : ""),
     createTotal("Produced", formatRate(total.producedBytesPerSecond)),
@@ -75,7 +75,7 @@ export function renderRanking(title, ranking) {
   );
 }
 
-export function renderLags({ lags }) {
+export function renderLags({ lags, lagAgeMs }) {
   const rows = lags.largest.map((lag) => [
     createName(lag.group),
     createName(lag.topic),
@@ -83,7 +83,7 @@ export function renderLags({ lags }) {
   ]);
   return [
     rows.length > 0 && createTable([["Group", "half"], ["Topic", "half"], ["Records", "number"]], rows),
-    createNote(`${formatQuantity(lags.groupCount, "group")} with committed offsets, read every 10 s.`),
+    createNote(`${formatQuantity(lags.groupCount, "group")} with committed offsets, read ${Math.round(lagAgeMs / 1000)} s ago.`),
     lags.largest.some((lag) => lag.unknownPartitionCount > 0) && createNote("≥ excludes partitions whose leader did not respond."),
     !lags.complete && createSpan("warning", "Incomplete: a coordinator did not respond, or has too many offsets."),
   ];

@@ -2,7 +2,7 @@
 
 import * as activity from "./activity.js";
 import { createElement, createSpan } from "./elements.js";
-import { formatConstant } from "./format.js";
+import { formatConstant, formatQuantity } from "./format.js";
 import * as nodes from "./nodes.js";
 
 const POLL_INTERVAL_MS = 2000;
@@ -12,7 +12,8 @@ const SEVERITY_BY_HEALTH = { HEALTHY: "ok", DEGRADED: "warning", UNAVAILABLE: "c
 /** By element ID. */
 const RENDERERS = {
   health: ({ health }) => createSpan(`badge ${SEVERITY_BY_HEALTH[health]}`, formatConstant(health)),
-  source: ({ clusterId, brokerId }) => `Cluster ${clusterId}, seen from broker ${brokerId} at ${new Date().toLocaleTimeString()}`,
+  source: ({ clusterId, topicCount, brokerId }) =>
+    `Cluster ${clusterId}, ${formatQuantity(topicCount, "topic")}, seen from broker ${brokerId} at ${new Date().toLocaleTimeString()}`,
   totals: activity.renderTotals,
   problems: nodes.renderProblems,
   racks: nodes.renderRacks,

@@ -6,6 +6,8 @@ import { formatDuration, formatRate } from "./format.js";
 const WIDTH = 400;
 const HEIGHT = 150;
 const AREA = { left: 62, right: WIDTH - 6, top: 8, bottom: HEIGHT - 20 };
+/** A longer interval is drawn flat, since a slope would suggest a trend that was not measured. */
+const MAX_SLOPE_MS = 5000;
 const MIN_POINT_COUNT = 10;
 const SPANS_MS = [60_000, 120_000, 300_000];
 
@@ -29,15 +31,15 @@ export function createLatencyAxis(valuesMs) {
   };
 }
 
-/** Each value spans its interval, and joins the previous one if no time or value is missing between them. */
+/** A value joins the previous one if no time or value is missing between them. */
 function buildPath(points, getValue, getX, getY) {
   let previousTimeMs = null;
   let path = "";
   for (const point of points.filter((candidate) => getValue(candidate) != null)) {
     const y = getY(getValue(point)).toFixed(1);
     const startTimeMs = point.timeMs - point.durationMs;
-    if (startTimeMs !== previousTimeMs) {
-      path += `M${getX(startTimeMs).toFixed(1)},${y}`;
+    if (startTimeMs !== previousTimeMs || point.durationMs > MAX_SLOPE_MS) {
+      path += `${startTimeMs === previousTimeMs ? "L" : "M"}${getX(startTimeMs).toFixed(1)},${y}`;
     }
     path += `L${getX(point.timeMs).toFixed(1)},${y}`;
     previousTimeMs = point.timeMs;
