@@ -1,10 +1,12 @@
 /*
  * Online changes of the controllers' voter set. journal/decisions/voter-changes.md has the design and its rules.
  *
- * A change is three entries: the intent, and the joint and final configurations of Ratis. Every entry also stands for a
- * decision. Any controller may lag forever, and a removed one keeps running. The brokers are one value, the last entry
+ * A change is four entries: the intent, the joint and final configurations of Ratis, and the completion. Every entry
+ * also stands for a decision. Any controller may lag forever, and a removed one keeps running. The brokers are one value, the last entry
  * that half of them have stored; quorum.pml checks that a gate learns it. A restart with an intact disk only adds
  * bounds, so it is omitted. Terms are unique, and the invariants look one election beyond MAX_TERM.
+ *
+ * Safety is checked for every order of replication. FAILOVER instead checks ReplicationOrder, without other faults.
  */
 
 #ifndef VOTER_SETS
@@ -22,6 +24,9 @@
 #ifndef MAX_CANCELLATIONS
 #define MAX_CANCELLATIONS 0
 #endif
+#ifdef FAILOVER
+#define MAX_WIPES 0
+#endif
 #ifndef MAX_WIPES
 #define MAX_WIPES 1 /* The alternative to one old disk. Wiping a removed controller does not count. */
 #endif
@@ -35,20 +40,21 @@
 #endif
 #define UNKNOWN_NODE NODE_COUNT
 #define FIRST_LEADER 2
-#define MAX_LENGTH (3 * CHANGE_COUNT + MAX_DECISIONS + 2 * MAX_CANCELLATIONS)
-#if MAX_LENGTH > 15 || MAX_TERM > 7
-#error "A position has 4 bits for MAX_LENGTH, and an entry has 3 bits for MAX_TERM"
+#define MAX_LENGTH (4 * CHANGE_COUNT + MAX_DECISIONS + 2 * MAX_CANCELLATIONS)
+#if MAX_LENGTH > 31 || MAX_TERM > 7
+#error "A position has 5 bits for MAX_LENGTH, and an entry has 3 bits for MAX_TERM"
 #endif
 
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
+#define MIN(a, b) ((a) < (b) -> (a) : (b))
 #define HAS(set, id) (((set) >> (id)) & 1)
 #define SIZE(set) member_counts[set]
 #define HAS_MAJORITY(nodes, set) (2 * SIZE((nodes) & (set)) > SIZE(set))
 
 /* A position identifies a log: the first LENGTH entries of that term's leader. 0 is an empty disk. */
-#define POSITION(term, length) ((term) << 4 | (length))
-#define TERM(position) ((position) >> 4)
-#define LENGTH(position) ((position) & 15)
+#define POSITION(term, length) ((term) << 5 | (length))
+#define TERM(position) ((position) >> 5)
+#define LENGTH(position) ((position) & 31)
 #define ENTRY(term, version) entries[(term) * (MAX_LENGTH + 1) + (version)]
 #define LAST_ENTRY(position) ENTRY(TERM(position), LENGTH(position))
 #define CONTAINS(position, other) \
@@ -58,12 +64,14 @@
 #define STABLE 0
 #define INTENT 1
 #define JOINT 2
+#define FINAL 3
 #define CHANGE(entry) (((entry) >> 2) & 7)
 #define PHASE(entry) ((entry) & 3)
 #define CURRENT_SET(entry) voter_sets[CHANGE(entry)]
 #define TARGET_SET(entry) voter_sets[CHANGE(entry) + 1]
-#define NEWEST_SET(entry) voter_sets[CHANGE(entry) + (PHASE(entry) == JOINT)]
-#define IS_QUORUM(nodes, entry) (HAS_MAJORITY(nodes, CURRENT_SET(entry)) && HAS_MAJORITY(nodes, NEWEST_SET(entry)))
+#define OLDEST_SET(entry) voter_sets[CHANGE(entry) + (PHASE(entry) == FINAL)] /* Of Ratis's configuration. */
+#define NEWEST_SET(entry) voter_sets[CHANGE(entry) + (PHASE(entry) >= JOINT)]
+#define IS_QUORUM(nodes, entry) (HAS_MAJORITY(nodes, OLDEST_SET(entry)) && HAS_MAJORITY(nodes, NEWEST_SET(entry)))
 
 /* The entry whose configuration the node's Ratis server uses. */
 #ifdef NO_SNAPSHOT_VOTERS
@@ -104,7 +112,7 @@ byte decision_count, cancellation_count, wipe_count;
 hidden byte member_counts[FULL_SET + 1];
 hidden byte all_nodes, removed_nodes[CHANGE_COUNT + 1]; /* Indexed like voter_sets. */
 hidden byte id, candidate, version, other_term, entry, holders, voters, subset, longest, set, followers;
-hidden byte has_all_responses, needs_brokers, is_allowed, has_winner;
+hidden byte has_all_responses, needs_brokers, is_allowed, has_winner, limit, joint, lowest, highest;
 
 inline find_holders(term, length) {
     holders = 0;
@@ -127,7 +135,7 @@ inline advance_commit(term) {
         :: IS_QUORUM(holders, entry) ->
             commit_counts[term] = MAX(commit_counts[term], version + 1);
             if
-            :: IS_REDUNDANT(holders, CURRENT_SET(entry)) && IS_REDUNDANT(holders, NEWEST_SET(entry)) ->
+            :: IS_REDUNDANT(holders, OLDEST_SET(entry)) && IS_REDUNDANT(holders, NEWEST_SET(entry)) ->
                 raise_effective(POSITION(term, version))
             :: else
             fi
@@ -158,7 +166,8 @@ inline advance_change(term) {
     entry = LEADER_ENTRY(term);
     if
     :: commit_counts[term] <= version
-    :: commit_counts[term] > version && PHASE(entry) == JOINT -> append_entry(term, CHANGE(entry) + 1, STABLE)
+    :: commit_counts[term] > version && PHASE(entry) == JOINT -> append_entry(term, CHANGE(entry), FINAL)
+    :: commit_counts[term] > version && PHASE(entry) == FINAL -> append_entry(term, CHANGE(entry) + 1, STABLE)
     :: commit_counts[term] > version && PHASE(entry) == INTENT ->
         is_allowed = true;
 #ifdef NO_INTENT_TERM
@@ -184,34 +193,50 @@ inline advance_change(term) {
     fi
 }
 
-/* FollowerAppender. A follower that some voter would not vote for must not have the only longest log. */
-inline check_send_limit(term, follower) {
+/* Sets `limit` to the length that `follower` may get. FAILOVER has ReplicationOrder, while no follower fails. */
+inline find_send_limit(term, follower) {
     entry = LEADER_ENTRY(term);
-    is_allowed = HAS(CURRENT_SET(entry) | NEWEST_SET(entry) | (PHASE(entry) == INTENT -> TARGET_SET(entry) : 0), follower);
-#ifndef NO_SEND_LIMIT
-    followers = 0;
-    holders = 0;
-    for (id : 0 .. NODE_COUNT - 1) {
-        if
-        :: id != leaders[term] && id != follower && HAS(CURRENT_SET(entry) | NEWEST_SET(entry), id) ->
-            holders = holders | (HAS(NEWEST_SET(entry), id) && positions[id] == POSITION(term, lengths[term])) << id;
-            followers = followers | (!HAS(NEWEST_SET(LAST_ENTRY(positions[id])), follower)) << id
-        :: else
-        fi
+    is_allowed = HAS(OLDEST_SET(entry) | NEWEST_SET(entry) | (PHASE(entry) == INTENT -> TARGET_SET(entry) : 0), follower);
+    limit = lengths[term];
+#if defined(FAILOVER) && !defined(NO_SEND_LIMIT)
+    joint = 0;
+    for (version : 1 .. lengths[term]) {
+        joint = (PHASE(ENTRY(term, version)) == JOINT && PHASE(ENTRY(term, version - 1)) != JOINT -> version : joint)
     }
-    is_allowed = is_allowed && (holders != 0 || (HAS(NEWEST_SET(entry), follower) && followers == 0))
+    if
+    :: joint > 0 ->
+        entry = ENTRY(term, joint);
+        lowest = MAX_LENGTH;
+        highest = 0;
+        followers = 0; /* A joining voter that lacks the joint entry. */
+        for (id : 0 .. NODE_COUNT - 1) {
+            if
+            :: id != leaders[term] && HAS(CURRENT_SET(entry) & TARGET_SET(entry), id) ->
+                lowest = MIN(lowest, LENGTH(positions[id]));
+                highest = MAX(highest, LENGTH(positions[id]))
+            :: HAS(TARGET_SET(entry) & ~CURRENT_SET(entry), id) -> followers = LENGTH(positions[id]) < joint
+            :: else
+            fi
+        }
+        if
+        :: HAS(TARGET_SET(entry) & ~CURRENT_SET(entry), follower) -> limit = (lowest >= joint -> limit : MAX(joint, highest))
+        :: HAS(CURRENT_SET(entry) & ~TARGET_SET(entry), follower) -> limit = joint - 1
+        :: else -> limit = (highest < joint && followers -> joint - 1 : limit)
+        fi
+    :: else
+    fi
 #endif
 }
 
 inline replicate_log(term, follower) {
-    check_send_limit(term, follower);
+    find_send_limit(term, follower);
     if
     :: is_allowed ->
 #ifdef NO_SNAPSHOT_VOTERS
         snapshot_receivers = snapshot_receivers | (LENGTH(positions[follower]) + 2 < lengths[term]) << follower;
 #endif
         node_terms[follower] = term;
-        positions[follower] = POSITION(term, lengths[term]);
+        positions[follower] = POSITION(term, limit);
         if
         :: positions[follower] >= bounds[follower] -> bounds[follower] = 0; intact = intact | 1 << follower
         :: else
@@ -239,6 +264,12 @@ inline elect_leader(node, electors) {
         ENTRY(last_term, version) = ENTRY(TERM(positions[node]), version)
     }
     positions[node] = POSITION(last_term, lengths[last_term]);
+    if
+    :: PHASE(LEADER_ENTRY(last_term)) == JOINT -> /* Ratis's first entry of a term drops the old set. */
+        append_entry(last_term, CHANGE(LEADER_ENTRY(last_term)), FINAL);
+        start_lengths[last_term]++
+    :: else
+    fi;
     for (id : 0 .. NODE_COUNT - 1) {
         node_terms[id] = (HAS(electors, id) -> last_term : node_terms[id])
     }
@@ -336,16 +367,24 @@ inline check_safety() {
     }
 }
 
-/* The leader's crash alone leaves an electable voter. Ratis votes only for a member of the voter's newest set. */
+/* The leader's crash alone leaves an electable voter. A voter and its candidate must both be in the voter's newest set. */
 inline check_failover() {
     has_winner = false;
     for (candidate : 0 .. NODE_COUNT - 1) {
         find_voters(candidate);
         for (id : 0 .. NODE_COUNT - 1) {
-            voters = voters & ~((id == FIRST_LEADER || !HAS(NEWEST_SET(CONFIGURATION(id)), candidate)) << id)
+            voters = voters & ~((id == FIRST_LEADER || !HAS(NEWEST_SET(CONFIGURATION(id)), candidate)
+                || !HAS(NEWEST_SET(CONFIGURATION(id)), id)) << id)
         }
         has_winner = has_winner || HAS(voters, candidate) && IS_QUORUM(voters, CONFIGURATION(candidate))
     }
+#ifndef STALE_LEAVING_VOTER /* A known limit: the leaving voter has missed the previous addition. */
+    entry = LEADER_ENTRY(1);
+    for (id : 0 .. NODE_COUNT - 1) {
+        has_winner = has_winner || (PHASE(entry) >= JOINT && HAS(CURRENT_SET(entry) & ~TARGET_SET(entry), id)
+            && (TARGET_SET(entry) & ~NEWEST_SET(CONFIGURATION(id))) != 0)
+    }
+#endif
     assert(has_winner)
 }
 
@@ -373,8 +412,8 @@ end:
     :: atomic {
         if
         :: d_step { check_safety(); skip }
-#ifndef SAFETY_ONLY
-        :: d_step { last_term == 1 && wipe_count == 0 && intact == FULL_SET && running == all_nodes -> check_failover(); skip }
+#ifdef FAILOVER
+        :: d_step { last_term == 1 && intact == FULL_SET && running == all_nodes -> check_failover(); skip }
 #endif
         :: select(node : 0 .. NODE_COUNT - 1);
             if
@@ -391,7 +430,7 @@ end:
             :: d_step { HAS(removed_nodes[1], node) && CHANGE(LAST_ENTRY(positions[node])) == CHANGE_COUNT ->
                 replace_disk(node, POSITION(1, 0)); skip }
 #endif
-            :: positions[node] != 0 && wipe_count == 0 -> /* An old disk has any earlier log. */
+            :: positions[node] != 0 && wipe_count == 0 && MAX_WIPES > 0 -> /* An old disk has any earlier log. */
                 select(term : 1 .. last_term);
                 select(choice : start_lengths[term] .. lengths[term]);
                 if

@@ -28,3 +28,4 @@ The close now needs a change of the offsets topic's leader epochs since the AddO
 
 The tester's 24 producers then had no commit above 0.1 s after their first, in 65 s. Ten copiers had 22 closes and no hang in four rounds of a kill and a pause.
 In the fourth, one exited on the abortable `_DESTROY_BROKER`: librdkafka fails a TxnOffsetCommit that is in flight to a broker that leaves the metadata.
+Copiers that abort after that error had 33 closes and no hang in five more rounds.

@@ -10,7 +10,7 @@ Developers and testers, who are models, saw or suspected these. None has a confi
 | | Untested on real processes: forced elections, corruption, power loss, the expiry of transactional IDs, Sarama. Simulated clients reuse no sequence |
 | Tiered storage | Tiered `FORCED_ELECTIONS` seed 3154 failed on `58cb6212`, apparently by the documented limit of a replaced ISR that is cut off. The checker does not exempt it |
 | | Untested on real processes: power loss, an accepted loss of metadata, lost ranges during an upload, summaries of aborts over evicted records, a broker without store settings |
-| Balancer | The simulator probably never relieves a full directory |
+| Balancer | The simulator rarely relieves a directory: 100 seeds of `BALANCING` had 2 such moves |
 | Groups | A member with a stored silence may get heartbeat errors while its offsets partition refuses writes |
 | | A silent member never expires if every leadership of its coordinator is shorter than a fifth of its session timeout |
 | Data path | One replay after a backlog of 8 GiB had a tail p99 of up to 3 s for six seconds |

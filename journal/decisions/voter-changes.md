@@ -1,6 +1,6 @@
 # Changing the voter set online
 
-`spec/voters.pml` checks this design. The [implementation](#implementation) differs in the listed points.
+`spec/voters.pml` checks this design. The [implementation](#implementation) lists what changed later.
 
 ## Problem
 
@@ -52,6 +52,7 @@ A successor that finds an intent continues at step 3. At the request's timeout, 
 | 12 | A removed ID is never added again | The removed process responds as the new voter, which is a second old disk | `retired-ids` |
 | 13 | A snapshot carries the configuration at its index | Its receivers elect a leader by the old set, beside the new quorum | `snapshot-voters` |
 | 14 | A follower that leaves, or that some voter's configuration lacks, gets an entry only after another follower of the newest set | After the leader's crash alone, nobody can be elected | `send-limit` |
+| 15 | Before a removal, each staying voter's file omits itself or lists three staying voters | A wiped voter and two removed, wiped ones are the whole first set, and form a new cluster | Not modelled |
 
 Rule 14 is for progress, and the others are for safety. The gate's term and position bounds are unchanged.
 
@@ -77,17 +78,17 @@ Rule 14 is for progress, and the others are for safety. The gate's term and posi
 
 | Rules | Class |
 |---|---|
-| 1 to 3, 10 to 12 | `VoterControl`, with `RedundantIndex` for the followers' positions |
+| 1 to 3, 10 to 12, 15 | `VoterControl`, with `RedundantIndex` for the followers' positions. Each response between controllers has the IDs in the sender's file |
 | 4 to 8 | `StartupGate`, from the `VoterSet` in each `LogSummary` |
 | 9 | `RedundantIndex`; `QuorumConfirmation` does the same for leases |
 | 13 | `SnapshotStore`, `SnapshotChunks`, `MemberDirectory` |
 | 14 | `ReplicationOrder` |
 
-| Difference from the design or the model | Reason |
+| Difference from the first design | Reason |
 |---|---|
 | The gate keeps both sets until the completion record, not the final configuration | It is stricter, and a summary needs no configuration entries |
-| A new leader appends the final configuration in place of a joint one | Ratis's first entry of a term drops the old set. The first reading missed that. `QuorumSimulation` has this step, and the model does not |
-| A joining voter gets the joint entry first, and a leaving one only if the commit needs it | The model lets both vote. In Ratis, a server outside its newest set shuts down at its election timeout, so the leader's crash would leave no quorum. Found by reading |
+| A new leader appends the final configuration in place of a joint one | Ratis's first entry of a term drops the old set. The first reading missed that. The model and `QuorumSimulation` have this step |
+| A joining voter gets the joint entry first, and a leaving one only if the commit needs it | The first model let both vote. In Ratis, a server outside its newest set shuts down at its election timeout, so the leader's crash would leave no quorum. Found by reading |
 | A snapshot's configuration has the snapshot's last index, and a follower drops it from an obsolete request | Ratis adopts it even from a deposed leader, and keeps conflicting entries below a snapshot |
 | A shutdown by Ratis restarts the member, whose gate then exits if it was removed | The configuration that caused it may be uncommitted |
 | A new controller omits itself from `controller.quorum.voters`; there is no `controller.quorum.bootstrap.servers` | Requests between controllers carry the target's ID |
@@ -115,13 +116,14 @@ a joining voter that needs a snapshot, or `dropObsoleteConfiguration`.
 ## What the model checks
 
 After every step: a controller that could win an election has every decision that took effect; no election leaves the leader a quorum; and no deposed leader regains one.
-Without a disk fault, the first leader's crash leaves an electable voter. The faults are one old disk with any earlier log, or up to two wiped voters, and in addition any removed controller wiped.
+That holds for any order of replication. With the order of `ReplicationOrder` and no other fault, the first leader's crash leaves an electable voter. The faults are one old disk with any earlier log, or up to two wiped voters, and in addition any removed controller wiped.
 [The bounds](../../spec/README.md#voter-changes-and-transactions) cover whole sequences of changes in one term, and single changes in two.
 
 ## Limits
 
-- **Formation.** If all controllers of the first set are empty, keep their `controller.quorum.voters` and reach only each other, they form a new cluster. Its formation ID differs, so brokers with data reject it.
-  A removal should be rejected while a staying voter can still form one. This is not modelled.
+- **Formation.** If all controllers of the first set are removed, emptied and started, they form a new cluster. Its formation ID differs, so brokers with data reject it.
+- **A leaving voter that has missed the previous addition** does not vote for the added one. If the leader crashes while only that one has the removal's joint entry, no leader is elected until it returns.
+  The model found this once it had `ReplicationOrder` (`voters-stale-leaving-voter`). Holding the added voter back until every old one knows it would stall the commits when a second follower fails, so it stays.
 - **The brokers are a fixed set in the model.** If a majority of an earlier set of brokers was unregistered and returns with its disks, it can confirm an old log that rule 3 should have exposed.
 - **The model assumes that broker witnesses arrive while a quorum still has the entry.** Today's gate has its delay of 3 s for that. Delayed votes and acknowledgments are not modelled, and terms are unique.
 - A change needs every staying voter and half of the brokers. To replace a lost one of three, start an empty controller with its ID, as today.

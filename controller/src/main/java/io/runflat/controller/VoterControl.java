@@ -151,7 +151,7 @@ final class VoterControl {
         return Objects.equals(voters.get(request.voterId()), request.endpoint());
     }
 
-    /** Returns the target set. Has rules 10 to 12. */
+    /** Returns the target set. Has rules 10 to 12 and 15. */
     private Map<Integer, Endpoint> validateChange(VoterSet voters, AlterVotersRequest request) {
         if (state.getClusterVersion() < ClusterVersion.VOTER_CHANGES) {
             throw createRejection("Voter changes need cluster version " + ClusterVersion.VOTER_CHANGES + ", but it is "
@@ -180,7 +180,29 @@ final class VoterControl {
             throw createRejection(
                     "A change needs every staying voter, but controllers " + unreachableIds + " are unreachable");
         }
+        if (request.endpoint() == null) {
+            validateConfiguredVoters(target.keySet());
+        }
         return target;
+    }
+
+    /** Removed controllers may be wiped, so two wiped voters must not complete a configured set. */
+    private void validateConfiguredVoters(Set<Integer> targetIds) {
+        List<Integer> outdatedIds = targetIds.stream()
+                .filter(nodeId -> {
+                    List<Integer> configuredIds = log.getConfiguredVoterIds(nodeId);
+                    return configuredIds.contains(nodeId)
+                            && configuredIds.stream()
+                                            .filter(targetIds::contains)
+                                            .count()
+                                    < MIN_VOTER_COUNT;
+                })
+                .toList();
+        if (!outdatedIds.isEmpty()) {
+            throw createRejection("Controllers " + outdatedIds + " could form a new cluster with removed ones after a"
+                    + " disk loss. First list the voters " + targetIds + " in their controller.quorum.voters;"
+                    + " they reread it every second");
+        }
     }
 
     private void validateAddition(VoterSet voters, int voterId, Endpoint endpoint) {

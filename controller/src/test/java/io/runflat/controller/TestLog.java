@@ -9,6 +9,7 @@ import io.runflat.testkit.SimulationScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -33,6 +34,7 @@ final class TestLog {
     /** Null while a change is in progress. */
     Set<Integer> stableVoterIds = TestCluster.VOTERS.keySet();
 
+    final Map<Integer, List<Integer>> configuredVoterIdsByNode = new TreeMap<>();
     final List<Set<Integer>> requestedVoterIds = new ArrayList<>();
 
     TestLog(SimulationScheduler scheduler) {
@@ -179,9 +181,14 @@ final class TestLog {
 
         @Override
         public List<Integer> listFollowersAt(long leaderTerm, long index) {
-            return members.keySet().stream()
+            return Objects.requireNonNullElse(stableVoterIds, members.keySet()).stream()
                     .filter(id -> id != leaderId && index < missingIndexesByFollower.getOrDefault(id, Long.MAX_VALUE))
                     .toList();
+        }
+
+        @Override
+        public List<Integer> getConfiguredVoterIds(int nodeId) {
+            return configuredVoterIdsByNode.getOrDefault(nodeId, List.copyOf(TestCluster.VOTERS.keySet()));
         }
 
         @Override

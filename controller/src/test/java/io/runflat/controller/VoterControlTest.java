@@ -7,6 +7,7 @@ import io.runflat.control.protocol.AlterVotersRequest;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.control.protocol.DescribeQuorumRequest;
 import io.runflat.control.protocol.Outcome;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,19 @@ class VoterControlTest {
 
         assertRejected(ADDITION, "cannot be added again");
         assertThat(cluster.send(REMOVAL).error()).isEqualTo(ControllerError.VOTER_NOT_FOUND);
+    }
+
+    @Test
+    void rejectsRemovalWhileTheFirstControllersCouldFormAgain() {
+        completeChange(ADDITION);
+        AlterVotersRequest removal = new AlterVotersRequest(1003, null, false);
+        assertRejected(removal, "Controllers [1001, 1002] could form a new cluster");
+
+        log.configuredVoterIdsByNode.put(1001, List.copyOf(FOUR_IDS));
+        assertRejected(removal, "Controllers [1002] could form a new cluster");
+
+        log.configuredVoterIdsByNode.put(1002, List.of(1001, 1002, NEW_ID));
+        completeChange(removal);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.runflat.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.local.LocalFiles;
 import io.runflat.local.Waits;
 import io.runflat.local.cluster.LocalCluster;
 import io.runflat.local.cluster.Node;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.QuorumInfo;
 import org.apache.kafka.common.Uuid;
@@ -65,6 +67,13 @@ class VoterChangeIT {
             cluster.wipeDisk(originalIds.get(1));
             cluster.startNodes(originalIds.subList(0, 2));
 
+            waitUntilVotersAreInSync();
+            try (ExternalCommand removal = startRemoval(originalIds.getFirst())) {
+                assertThat(removal.expectExitCode(1).readErrors()).contains("could form a new cluster");
+            }
+            String firstVoters = readVoterSetting(originalIds.getFirst());
+            configureCurrentVoters(originalIds);
+
             List<Integer> stayingIds = new ArrayList<>(originalIds);
             for (int removalCount = 0; removalCount < 2; removalCount++) {
                 waitUntilVotersAreInSync();
@@ -86,6 +95,7 @@ class VoterChangeIT {
 
             // The added voters are a majority, and the other one finds them in its log.
             cluster.killNode(lastOriginalId);
+            writeVoterSetting(lastOriginalId, firstVoters);
             new CheckedTopic(cluster, "three").appendValues(100, 0);
             cluster.startNode(lastOriginalId);
             waitUntilVotersAreInSync();
@@ -101,6 +111,33 @@ class VoterChangeIT {
         } finally {
             addedControllers.values().forEach(ExternalCommand::close);
         }
+    }
+
+    private void configureCurrentVoters(List<Integer> nodeIds) throws IOException {
+        String voters = describeQuorum().nodes().values().stream()
+                .map(node -> node.nodeId() + "@" + Node.HOST + ":"
+                        + node.endpoints().getFirst().port())
+                .collect(Collectors.joining(","));
+        for (int nodeId : nodeIds) {
+            writeVoterSetting(nodeId, "controller.quorum.voters=" + voters);
+        }
+        for (int nodeId : nodeIds) {
+            assertThat(Waits.waitUntil(
+                            JavaClients.TIMEOUT, () -> cluster.readLog(nodeId).contains("now lists the IDs")))
+                    .isTrue();
+        }
+    }
+
+    private String readVoterSetting(int nodeId) throws IOException {
+        return Files.readAllLines(cluster.getNode(nodeId).getConfigFile()).stream()
+                .filter(line -> line.startsWith("controller.quorum.voters"))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void writeVoterSetting(int nodeId, String line) throws IOException {
+        Path file = cluster.getNode(nodeId).getConfigFile();
+        LocalFiles.replaceFile(file, Files.readString(file).replace(readVoterSetting(nodeId), line));
     }
 
     private void addController(int nodeId) throws IOException {

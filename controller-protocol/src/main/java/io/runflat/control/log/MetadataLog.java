@@ -95,6 +95,11 @@ public interface MetadataLog {
         return List.of();
     }
 
+    /** On the leader, returns the voter IDs in the configuration file of itself or of a reachable follower. */
+    default List<Integer> getConfiguredVoterIds(int nodeId) {
+        return List.of();
+    }
+
     /**
      * On the leader, returns the committed voter IDs, or null while a call of {@link #changeVoters} may take effect.
      */

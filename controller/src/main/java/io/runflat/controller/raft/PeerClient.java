@@ -40,6 +40,7 @@ final class PeerClient {
     private final Map<Route, RpcClient<Request, Response>> connections = new HashMap<>();
     private final Map<Integer, Integer> clusterVersionsByPeerId = new ConcurrentHashMap<>();
     private final Map<Integer, Endpoint> loggedEndpoints = new ConcurrentHashMap<>();
+    private final Map<Integer, List<Integer>> nextVoterIdsByPeerId = new ConcurrentHashMap<>();
     private long nextCallId;
     private boolean closed;
 
@@ -97,6 +98,13 @@ final class PeerClient {
                 .reduce(ClusterVersion.LATEST, Math::min);
     }
 
+    /** Returns the {@link QuorumConfig#nextVoterIds} of this member, or those in the last response of a peer. */
+    List<Integer> getNextVoterIds(int nodeId) {
+        return nodeId == config.nodeId()
+                ? config.nextVoterIds().get()
+                : nextVoterIdsByPeerId.getOrDefault(nodeId, List.of());
+    }
+
     void close() {
         loop.execute(() -> {
             closed = true;
@@ -114,6 +122,7 @@ final class PeerClient {
                 clusterVersionsByPeerId.put(peerId, client.getAcceptorClusterVersion());
             }
             if (response.error() == null) {
+                nextVoterIdsByPeerId.put(peerId, Objects.requireNonNullElse(response.nextVoterIds(), List.of()));
                 result.complete(response.payload());
             } else {
                 result.completeExceptionally(new IOException("Controller " + peerId + ": " + response.error()));

@@ -5,6 +5,7 @@ import io.runflat.common.WireTag;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.control.log.LogSummary;
 import io.runflat.transport.RpcProtocol;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The messages between members. A payload is a Ratis protobuf message or an encoded {@link MemberStatus}. */
@@ -29,7 +30,7 @@ final class PeerProtocol {
 
         @Override
         public Response createFailure(Request request, String reason) {
-            return new Response(NO_CALL_ID, reason, new byte[0]);
+            return new Response(NO_CALL_ID, reason, new byte[0], /* nextVoterIds= */ null);
         }
 
         @Override
@@ -82,7 +83,12 @@ final class PeerProtocol {
             byte[] payload,
             @Nullable LogSummary summary) {}
 
-    record Response(long callId, @Nullable String error, byte[] payload) {}
+    /** @param nextVoterIds see {@link QuorumConfig#nextVoterIds}; from protocol version 4 */
+    record Response(
+            long callId,
+            @Nullable String error,
+            byte[] payload,
+            @Nullable List<Integer> nextVoterIds) {}
 
     private PeerProtocol() {}
 }

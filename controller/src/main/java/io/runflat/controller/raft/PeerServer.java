@@ -105,9 +105,12 @@ final class PeerServer {
         }
     }
 
-    private static void sendResponse(Connection connection, Request request, @Nullable String error, byte[] payload) {
+    private void sendResponse(Connection connection, Request request, @Nullable String error, byte[] payload) {
         ByteBuf message = connection.allocateMessage(payload.length + 16);
-        PeerProtocol.RESPONSE_CODEC.encode(new Response(request.callId(), error, payload), message);
+        PeerProtocol.RESPONSE_CODEC.encode(
+                new Response(
+                        request.callId(), error, payload, config.nextVoterIds().get()),
+                message);
         connection.send(message);
     }
 }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * The settings of the member {@code nodeId}.
@@ -14,6 +15,7 @@ import java.util.Map;
  * @param directory holds this member's log and snapshots
  * @param acceptsLoss whether the operator has accepted a loss of metadata, so that an empty quorum must not form
  * @param scrubIntervalMs the time between two checks of the member's files
+ * @param nextVoterIds returns the IDs that {@code voters} will have at the next start. Thread-safe
  */
 public record QuorumConfig(
         String clusterId,
@@ -21,16 +23,22 @@ public record QuorumConfig(
         Map<Integer, Endpoint> voters,
         Path directory,
         boolean acceptsLoss,
-        long scrubIntervalMs) {
+        long scrubIntervalMs,
+        Supplier<List<Integer>> nextVoterIds) {
     private static final long DEFAULT_SCRUB_INTERVAL_MS = 60_000;
 
     public QuorumConfig(
-            String clusterId, int nodeId, Map<Integer, Endpoint> voters, Path directory, boolean acceptsLoss) {
-        this(clusterId, nodeId, voters, directory, acceptsLoss, DEFAULT_SCRUB_INTERVAL_MS);
+            String clusterId,
+            int nodeId,
+            Map<Integer, Endpoint> voters,
+            Path directory,
+            boolean acceptsLoss,
+            Supplier<List<Integer>> nextVoterIds) {
+        this(clusterId, nodeId, voters, directory, acceptsLoss, DEFAULT_SCRUB_INTERVAL_MS, nextVoterIds);
     }
 
     public QuorumConfig(String clusterId, int nodeId, Map<Integer, Endpoint> voters, Path directory) {
-        this(clusterId, nodeId, voters, directory, /* acceptsLoss= */ false);
+        this(clusterId, nodeId, voters, directory, /* acceptsLoss= */ false, () -> List.copyOf(voters.keySet()));
     }
 
     public QuorumConfig {

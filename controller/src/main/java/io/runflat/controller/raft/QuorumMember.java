@@ -118,6 +118,10 @@ final class QuorumMember {
         return redundantIndex.getIndex(term);
     }
 
+    List<Integer> getNextVoterIds(int nodeId) {
+        return client.getNextVoterIds(nodeId);
+    }
+
     List<Integer> listFollowersAt(long term, long index) {
         return redundantIndex.listFollowersAt(term, index);
     }

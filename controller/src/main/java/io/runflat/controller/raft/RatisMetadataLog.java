@@ -118,6 +118,12 @@ public final class RatisMetadataLog implements MetadataLog {
     }
 
     @Override
+    public List<Integer> getConfiguredVoterIds(int nodeId) {
+        QuorumMember currentMember = member;
+        return currentMember == null ? List.of() : currentMember.getNextVoterIds(nodeId);
+    }
+
+    @Override
     public List<Integer> listFollowersAt(long term, long index) {
         QuorumMember currentMember = member;
         return currentMember == null ? List.of() : currentMember.listFollowersAt(term, index);

@@ -46,7 +46,8 @@ class QuorumStartupTest {
                     1,
                     Map.of(1, new Endpoint("127.0.0.1", 0)),
                     quorum.getDirectory(1),
-                    /* acceptsLoss= */ true));
+                    /* acceptsLoss= */ true,
+                    List::of));
 
             TestQuorum.waitUntil("the refusal", () -> !member.getFatalErrors().isEmpty() || member.isLeader());
 

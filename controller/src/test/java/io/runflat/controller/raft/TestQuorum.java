@@ -78,7 +78,7 @@ final class TestQuorum implements AutoCloseable {
 
     TestMember startMember(int nodeId) {
         return startMember(new QuorumConfig(
-                "test", nodeId, voters, getDirectory(nodeId), /* acceptsLoss= */ false, SCRUB_INTERVAL_MS));
+                "test", nodeId, voters, getDirectory(nodeId), /* acceptsLoss= */ false, SCRUB_INTERVAL_MS, List::of));
     }
 
     TestMember startMember(QuorumConfig config) {

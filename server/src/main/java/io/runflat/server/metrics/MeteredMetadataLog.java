@@ -114,6 +114,11 @@ final class MeteredMetadataLog implements MetadataLog, MetricSource {
     }
 
     @Override
+    public List<Integer> getConfiguredVoterIds(int nodeId) {
+        return delegate.getConfiguredVoterIds(nodeId);
+    }
+
+    @Override
     public List<Integer> listFollowersAt(long term, long index) {
         return delegate.listFollowersAt(term, index);
     }

@@ -6,6 +6,7 @@ import io.runflat.server.config.Machine;
 import io.runflat.server.config.NodeConfig;
 import io.runflat.server.config.PropertiesFile;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
@@ -28,12 +29,19 @@ final class VoterReloader {
     private final Machine machine = Machine.detectMachine();
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("voter-reload").factory());
+    private volatile List<Integer> configuredIds;
     private @Nullable String lastError;
 
     /** @param voters the thread-safe map that the controller reads */
     VoterReloader(Path configFile, Map<Integer, Endpoint> voters) {
         this.configFile = configFile;
         this.voters = voters;
+        configuredIds = List.copyOf(voters.keySet());
+    }
+
+    /** Returns the IDs in the last valid version of the file. */
+    List<Integer> getConfiguredIds() {
+        return configuredIds;
     }
 
     void start() {
@@ -50,6 +58,11 @@ final class VoterReloader {
                             PropertiesFile.readEntries(configFile, _ -> {}), machine, _ -> {})
                     .createControllerConfig()
                     .voters();
+            List<Integer> ids = List.copyOf(configured.keySet());
+            if (!ids.equals(configuredIds)) {
+                configuredIds = ids;
+                LOG.info("controller.quorum.voters now lists the IDs {}", ids);
+            }
             // Other IDs take effect at the next start, and only as addresses: the metadata log decides the voters.
             configured.keySet().retainAll(voters.keySet());
             if (!voters.entrySet().containsAll(configured.entrySet())) {
