@@ -172,7 +172,19 @@ public final class MetadataState {
 
     /** Returns the records from which {@link #create} rebuilds this state. */
     public List<MetadataRecord> createRecords() {
-        List<MetadataRecord> records = new ArrayList<>(partitionCount + topics.size() + brokers.size() + 3);
+        return createRecords(/* includesPartitions= */ true);
+    }
+
+    /** Equals {@code create(createRecords())}, but copies the partitions of a topic at once. */
+    public MetadataState createCopy() {
+        MetadataState copy = create(createRecords(/* includesPartitions= */ false));
+        topics.values().forEach(topic -> copy.getTopic(topic.getId()).addPartitions(topic.getPartitions()));
+        copy.partitionCount = partitionCount;
+        return copy;
+    }
+
+    private List<MetadataRecord> createRecords(boolean includesPartitions) {
+        List<MetadataRecord> records = new ArrayList<>();
         records.add(formation);
         if (clusterVersion > ClusterVersion.INITIAL) {
             records.add(new MetadataRecord.ClusterVersionChange(clusterVersion));
@@ -199,7 +211,9 @@ public final class MetadataState {
         for (TopicState topic : topics.values()) {
             records.add(topic.createRecord(topic.getConfig()));
         }
-        forEachPartition((id, partition) -> records.add(new MetadataRecord.Partition(id, partition)));
+        if (includesPartitions) {
+            forEachPartition((id, partition) -> records.add(new MetadataRecord.Partition(id, partition)));
+        }
         records.addAll(placements.pins().values());
         placements.streamDirectoryTargets().forEach(records::add);
         return records;

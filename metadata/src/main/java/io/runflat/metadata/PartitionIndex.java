@@ -1,5 +1,6 @@
 package io.runflat.metadata;
 
+import java.util.LinkedHashMap;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import java.util.ArrayList;
@@ -97,16 +98,26 @@ public final class PartitionIndex {
 
     private int[] indexes = {};
     private final BitSet freeOrdinals = new BitSet();
-    private final Map<TopicState, int[]> ordinalsByTopic = new HashMap<>();
+    private final Map<TopicState, int[]> ordinalsByTopic = new LinkedHashMap<>();
     private final Map<Integer, BrokerEntry> brokerEntries = new HashMap<>();
     private final Map<Condition, BitSet> matches = new EnumMap<>(Condition.class);
     private final Map<Assignment, Integer> assignmentCounts = new HashMap<>();
     private final Map<DirectoryId, Integer> directoryReplicaCounts = new HashMap<>();
 
+    /** Only a placement needs the counts, which would delay a new active controller's first fencing. */
+    private boolean hasCounts;
+
     PartitionIndex(Collection<TopicState> existingTopics) {
         for (TopicState topic : existingTopics) {
-            for (int index = 0; index < topic.getPartitions().size(); index++) {
-                replacePartition(topic, index, null, topic.getPartitions().get(index));
+            int[] ordinals = new int[topic.getPartitions().size()];
+            ordinalsByTopic.put(topic, ordinals);
+            for (int index = 0; index < ordinals.length; index++) {
+                ordinals[index] = topics.size();
+                topics.add(topic);
+                indexes = putElement(indexes, ordinals[index], index);
+                PartitionInfo partition = topic.getPartitions().get(index);
+                updateConditions(ordinals[index], partition, /* isAdded= */ true);
+                updatePlacement(ordinals[index], partition, /* isAdded= */ true);
             }
         }
     }
@@ -123,12 +134,25 @@ public final class PartitionIndex {
 
     /** Returns a view of the partition count of each distinct assignment. */
     public Map<Assignment, Integer> getAssignmentCounts() {
+        startCounting();
         return Collections.unmodifiableMap(assignmentCounts);
     }
 
     /** Returns a view of the replica count of each recorded directory. */
     public Map<DirectoryId, Integer> getDirectoryReplicaCounts() {
+        startCounting();
         return Collections.unmodifiableMap(directoryReplicaCounts);
+    }
+
+    private void startCounting() {
+        if (!hasCounts) {
+            hasCounts = true;
+            for (TopicState topic : ordinalsByTopic.keySet()) {
+                for (int index = 0; index < topic.getPartitions().size(); index++) {
+                    updateCounts(index, topic.getPartitions().get(index), 1);
+                }
+            }
+        }
     }
 
     /** A null {@code previous} adds the partition with the next index. */
@@ -202,8 +226,14 @@ public final class PartitionIndex {
             entry.hosted.set(ordinal, isAdded);
             entry.replicaCount += change;
         }
+        if (hasCounts) {
+            updateCounts(indexes[ordinal], partition, change);
+        }
+    }
+
+    private void updateCounts(int index, PartitionInfo partition, int change) {
         partition.directories().forEach(directoryId -> addToCount(directoryReplicaCounts, directoryId, change));
-        addToCount(assignmentCounts, new Assignment(partition.getAssignedReplicas(), indexes[ordinal] == 0), change);
+        addToCount(assignmentCounts, new Assignment(partition.getAssignedReplicas(), index == 0), change);
     }
 
     private static <K> void addToCount(Map<K, Integer> counts, K key, int change) {

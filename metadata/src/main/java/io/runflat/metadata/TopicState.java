@@ -61,6 +61,11 @@ public final class TopicState {
         return partitions.set(index, partition);
     }
 
+    void addPartitions(List<PartitionInfo> added) {
+        cachedInfo = null;
+        partitions.addAll(added);
+    }
+
     TopicInfo getInfo() {
         if (cachedInfo == null) {
             cachedInfo = new TopicInfo(id, name, config, List.copyOf(partitions), creation);

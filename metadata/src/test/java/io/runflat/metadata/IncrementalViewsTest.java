@@ -30,7 +30,10 @@ class IncrementalViewsTest {
         Random random = new Random(seed);
         for (int step = 0; step < 100; step++) {
             applyRandomRecords(random);
-            PartitionIndex index = state.getPartitionIndex();
+            // The copy builds its index from existing partitions.
+            PartitionIndex index = (step % 10 == 9 ? state.createCopy() : state).getPartitionIndex();
+            assertThat(state.createCopy().createRecords()).isEqualTo(state.createRecords());
+            assertThat(state.createCopy().getPartitionCount()).isEqualTo(state.getPartitionCount());
             for (int brokerId : BROKER_IDS) {
                 List<PartitionId> hostedIds =
                         scanPartitions(partition -> partition.replicas().contains(brokerId));

@@ -51,7 +51,7 @@ public final class MetadataWriter {
         this.committed = committed;
         this.log = log;
         this.loop = loop;
-        this.state = MetadataState.create(committed.getState().createRecords());
+        this.state = committed.getState().createCopy();
         this.appendedVersion = committed.getVersion();
         committed.clearProposedEntries();
     }
