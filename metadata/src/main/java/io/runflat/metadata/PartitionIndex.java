@@ -1,6 +1,5 @@
 package io.runflat.metadata;
 
-import java.util.LinkedHashMap;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -25,7 +25,20 @@ final class ReplicaOutages {
     /** A new process is unlikely to have its predecessor's fault. */
     private static final int RESTART_DELAY_DIVISOR = 10;
 
-    private record Location(int brokerId, DirectoryId directoryId) {}
+    /** The JVM would link the generated methods during the first fencing, which takes milliseconds. */
+    private record Location(int brokerId, DirectoryId directoryId) {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Location location
+                    && brokerId == location.brokerId
+                    && directoryId.equals(location.directoryId);
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * brokerId + directoryId.hashCode();
+        }
+    }
 
     final class Outage {
         private final FlappingBackoff backoff = new FlappingBackoff(MAX_BACKOFF_FACTOR, FLAPPING_WINDOW_MS);

@@ -116,7 +116,8 @@ final class ForwardingClient implements ConnectionListener {
         unansweredSizes.put(requestId, body.readableBytes());
         unansweredBytes += body.readableBytes();
         ByteBuf message = connection.allocateMessage(ForwardingMessages.MAX_HEADER_SIZE + body.readableBytes());
-        connection.send(createRequest.apply(requestId).writeTo(message).writeBytes(body));
+        connection.sendAtCycleEnd(
+                createRequest.apply(requestId).writeTo(message).writeBytes(body));
         tickTask.activate();
     }
 

@@ -89,7 +89,7 @@ public final class ForwardingService implements ConnectionListener {
     }
 
     void sendMessage(Message message) {
-        connection.send(message.writeTo(connection.allocateMessage(ForwardingMessages.MAX_HEADER_SIZE)));
+        connection.sendAtCycleEnd(message.writeTo(connection.allocateMessage(ForwardingMessages.MAX_HEADER_SIZE)));
     }
 
     private @Nullable AppendAdmission findHoldingAdmission(PartitionId partitionId) {

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers elections, and repeats the responses until they end. A recovering replica has no role, so its position cannot
@@ -44,7 +45,20 @@ final class PositionReporter {
 
     private static final int MAX_MARKER_COUNT = 32;
 
-    private record ElectionId(PartitionId partitionId, int leaderEpoch) {}
+    /** The JVM would link the generated methods during the first election, which takes milliseconds. */
+    private record ElectionId(PartitionId partitionId, int leaderEpoch) {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof ElectionId id
+                    && leaderEpoch == id.leaderEpoch
+                    && partitionId.equals(id.partitionId);
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * partitionId.hashCode() + leaderEpoch;
+        }
+    }
 
     private final ShardContext shard;
     private final ControllerChannel controller;
