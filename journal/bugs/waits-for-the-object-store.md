@@ -14,4 +14,4 @@ A tester (a model) found the first four on real processes.
 
 The fourth test had expected success at the first attempt, for a client that may change its timestamps. No broker can give that without a row or the evicted batch:
 the same request can be a retry, or can have overtaken its predecessor. The test now expects the two usual refusals and no store request. A second one shows the
-[protocol limit](../../docs/concepts/guarantees.md#protocol-limits) with both histories. Removing it needs the expired rows on the local disk.
+[protocol limit](../../docs/concepts/guarantees.md#protocol-limits) with both histories. The tester's script still meets it with `LogAppendTime`, whose records it evicts within the 15 minutes of tolerated clock skew. Removing it needs the expired rows on the local disk.

@@ -33,4 +33,9 @@ can stay in the newest catalog forever. Equal topics are now stored again after 
 ## Checks
 
 `PartitionCopyTest` compares 200 random logs with damaged and overlapping objects against a model. `RemoteRestoreIT` destroys every node.
-Forced elections were restored only in the unit test, and the simulator runs the exporter but no restore.
+The simulator runs the exporter, but neither a restore nor the wait of a deletion.
+
+Two runs on SeaweedFS had idempotent and transactional producers, a killed and a wiped broker and a paused store, and lost every node just after a DeleteRecords.
+The second also killed a broker and paused the store during the restore. Of 160,080 and 188,932 restored records, none was aborted, deleted, changed or out of order.
+Each omitted one below the bucket's end was reported, and the group kept its position. They took 39 and 31 s on an overloaded machine, so no rate is known.
+A third run restored a partition whose forced election had discarded 500 uploaded records.

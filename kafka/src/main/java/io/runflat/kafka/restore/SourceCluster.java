@@ -225,12 +225,22 @@ final class SourceCluster {
                 .mapToInt(TopicCatalog.Topic::partitionCount)
                 .sum();
         List<GroupCatalog.Group> groups = new ArrayList<>();
+        List<Integer> missingIndexes = new ArrayList<>();
+        Set<String> storedIndexes = Set.copyOf(bucket.listChildren(prefix + GroupCatalog.PREFIX));
         for (int index = 0; index < partitionCount; index++) {
+            if (!storedIndexes.contains(Integer.toString(index))) {
+                missingIndexes.add(index);
+                continue;
+            }
             GroupCatalog part = readPart(
                     GroupCatalog.PREFIX + index,
                     GroupCatalog.CODEC,
                     "The groups of " + TopicInfo.OFFSETS_TOPIC_NAME + "-" + index);
             groups.addAll(part == null ? List.of() : part.groups());
+        }
+        if (!missingIndexes.isEmpty()) {
+            problems.accept("The groups of " + TopicInfo.OFFSETS_TOPIC_NAME + " partitions " + missingIndexes
+                    + ": they have no object");
         }
         return groups;
     }
