@@ -220,6 +220,16 @@ tests:
         eval_time: 30m
         exp_samples: [{labels: '{job="faulty",instance="b1",directory="/data",severity="critical"}', value: 1}]
 
+  - name: RunflatWritesDeferred
+    interval: 1m
+    input_series:
+      - {series: 'runflat_directory_deferral_level{job="healthy",instance="b1",directory="/data"}', values: '1x10 0x30'}
+      - {series: 'runflat_directory_deferral_level{job="faulty",instance="b1",directory="/data"}', values: '1x40'}
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate) (ALERTS{alertname="RunflatWritesDeferred", alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{job="faulty",instance="b1",directory="/data",severity="warning"}', value: 1}]
+
   - name: RunflatFilesQuarantined
     interval: 1m
     input_series:

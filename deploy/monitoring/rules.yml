@@ -163,6 +163,14 @@ groups:
           summary: "Replicas in {{ $labels.directory }} on {{ $labels.instance }} have damage that is not repaired."
           description: "Start the other replicas that `runflat cluster status` lists, and replace none of their disks."
 
+      - alert: RunflatWritesDeferred
+        expr: runflat_directory_deferral_level > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.directory }} on {{ $labels.instance }} lacks the bandwidth to write small batches twice."
+          description: "Deferred batches replay slowly, and are not scrubbed, until the load drops and they are sorted. Use a faster volume, more brokers or larger batches."
+
       - alert: RunflatFilesQuarantined
         expr: runflat_directory_quarantined_files > 0
         for: 15m

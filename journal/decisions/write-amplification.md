@@ -1,7 +1,7 @@
 # Disk bytes per stored byte
 
 **Problem.** Three brokers were overloaded at 150,000 keyed messages/s while half of their cores were idle. The goals are at most 1.3 disk bytes per stored byte, and 75,000 incompressible
-messages/s on a volume of 125 MiB/s. **Neither is met.** This page has the cause, one fix, and a design whose disk traffic is measured.
+messages/s on a volume of 125 MiB/s. [Deferred writes](deferred-writes.md) later met both during a peak. This page has the cause, one fix, and a design whose disk traffic is measured.
 
 ## The disk is the limit
 

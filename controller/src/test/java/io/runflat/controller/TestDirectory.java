@@ -5,6 +5,7 @@ import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.storage.BackgroundLimit;
 import io.runflat.storage.DataDirectory;
+import io.runflat.storage.DeferralLevel;
 import io.runflat.storage.LogStore;
 import io.runflat.storage.VolumeSpace;
 import java.io.IOException;
@@ -151,6 +152,16 @@ final class TestDirectory implements DataDirectory {
 
     @Override
     public long getScrubAgeMs() {
+        return 0;
+    }
+
+    @Override
+    public DeferralLevel getDeferralLevel() {
+        return DeferralLevel.NONE;
+    }
+
+    @Override
+    public long getUnsortedBytes() {
         return 0;
     }
 

@@ -4,12 +4,14 @@ import static io.runflat.replication.TestRecordFilter.TOMBSTONE;
 import static io.runflat.replication.TestRecordFilter.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.StorageConfig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -193,8 +195,19 @@ class FullDirectoryCompactionTest {
             broker.start();
         }
         cluster.electLeader(1, List.of(1, 2, 3));
+        configureTopic(Map.of("segment.bytes", "200000"));
+        TestBroker leader = replicas.getFirst();
+        for (int index = 0; index < 100; index++) {
+            byte[] filling = new byte[4_096 - TestBroker.BATCH_SIZE];
+            new SplittableRandom(index).nextBytes(filling);
+            ByteBuf batch = leader.extendBatch(leader.createBatch(encodeRecord(index / 2, 0), -1, -1, -1), filling);
+            assertThat(cluster.waitForResult(leader.appendBatch(batch, TestBroker.NO_CONNECTION)).error)
+                    .isEqualTo(PartitionError.NONE);
+        }
+        cluster.scheduler.runForMs(10_000);
+        configureTopic(Map.of("cleanup.policy", "compact", "segment.bytes", "200000"));
 
-        assertLargeSegmentsAreCompacted();
+        assertCompactionFreesDirectories(600);
     }
 
     @Test

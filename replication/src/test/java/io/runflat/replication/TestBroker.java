@@ -61,7 +61,7 @@ import java.util.function.LongSupplier;
 final class TestBroker {
     static final int MAX_PRODUCER_COUNT = 20;
     static final int BATCH_SIZE = 200;
-    private static final long NO_CONNECTION = -1;
+    static final long NO_CONNECTION = -1;
     private static final long HEARTBEAT_INTERVAL_MS = 50;
     private static final long LEASE_MS = 1_000;
 
@@ -377,11 +377,16 @@ final class TestBroker {
         return batch;
     }
 
+    /** Extends a batch of {@link #createBatch} with {@code filling}. */
+    ByteBuf extendBatch(ByteBuf batch, byte[] filling) {
+        batch.writeBytes(filling).setInt(Long.BYTES, batch.writerIndex() - Long.BYTES - Integer.BYTES);
+        RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, process.getWallClockMs());
+        return batch;
+    }
+
     /** Appends the first batch of an idempotent producer, and ignores the result. */
     void appendLargeBatch(int partitionIndex, int sizeBytes) {
-        ByteBuf batch = createBatch(2, 42, 0, 0).writeZero(sizeBytes - BATCH_SIZE);
-        batch.setInt(Long.BYTES, sizeBytes - Long.BYTES - Integer.BYTES);
-        RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, process.getWallClockMs());
+        ByteBuf batch = extendBatch(createBatch(2, 42, 0, 0), new byte[sizeBytes - BATCH_SIZE]);
         Partition partition = getPartition(partitionIndex);
         execute(() -> partition.append(batch, 0, sizeBytes, 30_000, (_, _, _) -> {}));
     }
@@ -413,7 +418,7 @@ final class TestBroker {
         execute(() -> {
             AppendOrigin origin = connectionId == NO_CONNECTION ? null : createOrigin(connectionId, getResponseTimeMs);
             AppendRequest request = new AppendRequest(origin, 30_000)
-                    .setBatch(batch, 0, BATCH_SIZE)
+                    .setBatch(batch, 0, RecordBatches.getSize(batch, 0))
                     .setTransactionalClient(transactionalClient)
                     .setViolatesTopicRules(batchesViolateTopicRules || batch.equals(forbiddenBatch));
             submitter.accept(request, (error, baseOffset, logAppendTimeMs) -> {

@@ -58,6 +58,11 @@ public interface DataDirectory {
 
     BackgroundLimit getBackgroundLimit();
 
+    DeferralLevel getDeferralLevel();
+
+    /** The size of the deferred batches whose second write is outstanding. */
+    long getUnsortedBytes();
+
     /** The partitions whose logs have known {@link LogDamage damage}. */
     List<PartitionId> getDamagedPartitions();
 

@@ -39,6 +39,9 @@ public interface LogRanges {
     /** Estimates the size of the batches between the offsets, absent ones included. */
     long estimateBytes(long startOffset, long endOffset);
 
+    /** Returns whether {@code offset} is in a segment whose batches take one disk operation each. */
+    boolean isUnsorted(long offset);
+
     /** In offset order. The newest data may be only in memory and in the WAL, and is then not listed. */
     List<HeldRange> listHeldRanges();
 

@@ -31,6 +31,11 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
             return budgetBytes / 8;
         }
 
+        /** The part of the pinned limit that holds shared files while they are sorted. */
+        public long getSortBufferBytes() {
+            return Math.min(budgetBytes / 16, 128L * MIB);
+        }
+
         /** The limit for data that cannot be evicted. The rest is the cold cache and the reserve of the tail cache. */
         public long getPinnedLimitBytes() {
             return budgetBytes / 4 * 3;
@@ -116,12 +121,19 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
     /**
      * When large batches stay in the WAL file that received them, instead of being written again.
      *
-     * @param minBatchBytes a smaller batch is always copied, because a cold read of a reference is one disk operation
+     * @param minBatchBytes a smaller batch is copied, because a cold read of a reference is one disk operation
      * @param minFraction if large batches fill this share of a WAL file, the next file is a shared one
      * @param spanFileCount one segment refers to at most this many consecutive shared files
      * @param maxGarbageBytes above this much unreferenced data in shared files, the oldest segments are copied
      */
-    public record Sharing(int minBatchBytes, double minFraction, int spanFileCount, long maxGarbageBytes) {
+    public record Sharing(
+            int minBatchBytes, double minFraction, int spanFileCount, long maxGarbageBytes, Deferral deferral) {
+
+        /** Describes a directory that always copies small batches. */
+        public Sharing(int minBatchBytes, double minFraction, int spanFileCount, long maxGarbageBytes) {
+            this(minBatchBytes, minFraction, spanFileCount, maxGarbageBytes, Deferral.DISABLED);
+        }
+
         public Sharing {
             requireAtLeast("minBatchBytes", minBatchBytes, 1);
             requireAtLeast("spanFileCount", spanFileCount, 1);
@@ -130,6 +142,28 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
 
         public boolean isWithinSpan(int firstFileIndex, int fileIndex) {
             return fileIndex - firstFileIndex < spanFileCount;
+        }
+    }
+
+    /**
+     * When small batches stay in their WAL files too, until the disk has the bandwidth to copy them.
+     *
+     * @param minBatchBytes a smaller batch is always copied, because its reference would save too little
+     * @param forcedWalFraction the live share of the WAL's normal size that raises the level without an overload. It is
+     *     finite only in tests and simulations, whose disks have no cap
+     * @param probeIntervalMs the shortest time between two probes at a constant load
+     */
+    public record Deferral(int minBatchBytes, double forcedWalFraction, long probeIntervalMs) {
+        public static final Deferral DEFAULT = new Deferral(256, Double.POSITIVE_INFINITY, 30_000);
+        public static final Deferral DISABLED = new Deferral(Integer.MAX_VALUE, 1, 1);
+
+        public Deferral {
+            requireAtLeast("minBatchBytes", minBatchBytes, 1);
+            requireAtLeast("probeIntervalMs", probeIntervalMs, 1);
+        }
+
+        public boolean isEnabled() {
+            return minBatchBytes < Integer.MAX_VALUE;
         }
     }
 
@@ -193,16 +227,12 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
         // Commits are limited from half of the maximum, which a checkpoint that is on time must not reach.
         int maxFileCount = Math.max(walFileCount, 2 * normalFileCount);
         int spanFileCount = Math.clamp(volumeBytes / 32 / walFileBytes, walFileCount / 2, Integer.MAX_VALUE);
+        long budgetBytes = Math.clamp(machineMemoryBytes / 4, 128L * MIB, 2 * GIB);
         return new StorageConfig(
-                new Memory(
-                        Math.clamp(machineMemoryBytes / 4, 128L * MIB, 2 * GIB),
-                        4 * KIB,
-                        128 * KIB,
-                        DEFAULT_MAX_PRODUCER_COUNT,
-                        0),
+                new Memory(budgetBytes, 4 * KIB, 128 * KIB, DEFAULT_MAX_PRODUCER_COUNT, 0),
                 new Wal(walFileBytes, normalFileCount, maxFileCount, 2 * MIB, TimeUnit.MILLISECONDS.toNanos(1)),
                 new Segments(MIB, 2 * MIB, 32 * KIB, 1_024, 128 * KIB, Math.clamp(volumeBytes / 32, 32L * MIB, GIB)),
-                new Sharing(32 * KIB, 0.8, spanFileCount, volumeBytes / 8),
+                new Sharing(32 * KIB, 0.8, spanFileCount, volumeBytes / 8, Deferral.DEFAULT),
                 new Timing(100, 1_000, TimeUnit.MINUTES.toMillis(10), 2_500, 10_000, TimeUnit.DAYS.toMillis(1)),
                 Scrub.DEFAULT);
     }
@@ -249,6 +279,11 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
 
     public StorageConfig withSharing(Sharing newSharing) {
         return new StorageConfig(memory, wal, segments, newSharing, timing, scrub);
+    }
+
+    public StorageConfig withDeferral(Deferral deferral) {
+        return withSharing(new Sharing(
+                sharing.minBatchBytes, sharing.minFraction, sharing.spanFileCount, sharing.maxGarbageBytes, deferral));
     }
 
     public StorageConfig withTiming(Timing newTiming) {

@@ -24,7 +24,13 @@ public enum WorkClass {
     /**
      * Segment reads for the uploads that keep pace with a log's growth. Like a flush, they are not limited or charged.
      */
-    NEEDED_UPLOAD(1);
+    NEEDED_UPLOAD(1),
+
+    /** The deferred second write of small batches. */
+    SORT(4),
+
+    /** The same for segments that have a reader, which gains more from it than from its own reads. */
+    DEMANDED_SORT(32);
 
     private final int weight;
 

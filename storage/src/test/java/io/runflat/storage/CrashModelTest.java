@@ -60,13 +60,31 @@ final class CrashModelTest {
     }
 
     @Test
+    void recoversDeferredAndSortedBatches() {
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT).parallel().forEach(seed -> runSeed(seed, false, true));
+
+        assertThat(CodeProbes.getCounts())
+                .containsKeys(
+                        "storage.deferral_probe",
+                        "storage.deferral_raised",
+                        "storage.segment_sorted",
+                        "storage.sort_aborted",
+                        "storage.sorted_batch_read",
+                        "storage.unsorted_read");
+    }
+
+    @Test
     void replaysASeedExactly() {
         assertThat(runSeed(FIRST_SEED, false)).isEqualTo(runSeed(FIRST_SEED, false));
     }
 
     private static long runSeed(long seed, boolean hasTransactions) {
+        return runSeed(seed, hasTransactions, false);
+    }
+
+    private static long runSeed(long seed, boolean hasTransactions, boolean defersWrites) {
         try {
-            return new Run(seed, hasTransactions).runRestarts();
+            return new Run(seed, hasTransactions, defersWrites).runRestarts();
         } catch (AssertionError | RuntimeException e) {
             throw new AssertionError("Seed " + seed + " failed: " + e.getMessage(), e);
         }
@@ -76,9 +94,11 @@ final class CrashModelTest {
         private final SimulatedStorage storage;
         private final RandomGenerator random;
         private final List<ModelledLog> logs = new ArrayList<>();
+        private final boolean defersWrites;
         private int lastEpoch;
 
-        Run(long seed, boolean hasTransactions) {
+        Run(long seed, boolean hasTransactions, boolean defersWrites) {
+            this.defersWrites = defersWrites;
             storage = new SimulatedStorage(seed);
             random = storage.scheduler.createRandom();
             for (int count = random.nextInt(1, 7); logs.size() < count; ) {
@@ -114,6 +134,9 @@ final class CrashModelTest {
                                 random.nextDouble(0.3),
                                 random.nextInt(1, 5),
                                 random.nextInt(200_000)));
+                if (defersWrites) {
+                    enableDeferral();
+                }
                 storage.openDirectory();
 
                 assertThat(storage.directory.getId()).isEqualTo(id);
@@ -123,6 +146,18 @@ final class CrashModelTest {
                 storage.scheduler.runUntilComplete(storage.directory.start(SimulatedStorage.FORMATION_ID));
             }
             return storage.scheduler.getFingerprint();
+        }
+
+        /** Most batches count as small, and an ordinary WAL size starts a deferral. */
+        private void enableDeferral() {
+            StorageConfig.Sharing sharing = storage.config.sharing();
+            storage.config = storage.config.withSharing(new StorageConfig.Sharing(
+                    random.nextInt(1_000, 8_000),
+                    sharing.minFraction(),
+                    sharing.spanFileCount(),
+                    sharing.maxGarbageBytes(),
+                    new StorageConfig.Deferral(
+                            random.nextInt(1, 200), random.nextDouble(0.1, 0.5), random.nextInt(1, 300))));
         }
 
         /**

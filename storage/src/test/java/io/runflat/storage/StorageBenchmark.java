@@ -3,6 +3,7 @@ package io.runflat.storage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
@@ -37,6 +38,8 @@ final class StorageBenchmark {
     private static final int BATCH_COUNT = Integer.getInteger("batchCount", 20 * BATCHES_PER_SECOND);
     private static final long SEGMENT_BYTES = Long.getLong("segmentBytes", 1L << 30);
     private static final int MIN_SHARED_BATCH_BYTES = Integer.getInteger("minSharedBatchBytes", 32 * 1024);
+    private static final boolean DEFERS_WRITES = !Boolean.getBoolean("disableDeferral");
+
     private static final long REPLAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** Repeated batches would be compressed. */
@@ -54,7 +57,11 @@ final class StorageBenchmark {
         StorageConfig config = StorageConfig.createDefault(4L << 30, 1L << 40);
         StorageConfig.Sharing sharing = config.sharing();
         config = config.withSharing(new StorageConfig.Sharing(
-                MIN_SHARED_BATCH_BYTES, sharing.minFraction(), sharing.spanFileCount(), sharing.maxGarbageBytes()));
+                MIN_SHARED_BATCH_BYTES,
+                sharing.minFraction(),
+                sharing.spanFileCount(),
+                sharing.maxGarbageBytes(),
+                DEFERS_WRITES ? sharing.deferral() : StorageConfig.Deferral.DISABLED));
         List<EventLoop> loops = Stream.<EventLoop>generate(() -> new ExecutorLoop(failure))
                 .limit(4)
                 .toList();
@@ -100,18 +107,32 @@ final class StorageBenchmark {
         CompletableFuture<Void> appended = new CompletableFuture<>();
         long startNanos = System.nanoTime();
         shardLoop.execute(() -> appendDueBatches(batches, startNanos, 0, appended));
+        TimeUnit.MILLISECONDS.sleep(500L * BATCH_COUNT / BATCHES_PER_SECOND);
+        long halfWrittenBytes = readWrittenBytes();
+        long remainingCount = BATCH_COUNT
+                - callOnShard(() ->
+                        logs.stream().mapToLong(log -> log.log.getEndOffset()).sum());
         joinFuture(appended);
+        printFigure(
+                "second_half_written_percent",
+                100.0 * (readWrittenBytes() - halfWrittenBytes) / remainingCount / BATCH_BYTES);
         while (!callOnShard(() -> logs.stream().allMatch(log -> log.dueNanos.isEmpty()))) {
             TimeUnit.MILLISECONDS.sleep(1);
         }
         printFigure("stored_mb", (double) BATCH_COUNT * BATCH_BYTES / 1e6);
         printFigure("written_mb", readWrittenBytes() / 1e6);
         printFigure("seconds", (System.nanoTime() - startNanos) / 1e9);
-        long[] samples = latencyNanos.build().skip(BATCH_COUNT / 4).toArray();
+        long[] allSamples = latencyNanos.build().toArray();
+        long[] samples = Arrays.copyOfRange(allSamples, BATCH_COUNT / 4, BATCH_COUNT);
         Arrays.sort(samples);
         printFigure("p50_ms", samples[samples.length / 2] / 1e6);
         printFigure("p99_ms", samples[samples.length - 1 - samples.length / 100] / 1e6);
         printFigure("max_ms", samples[samples.length - 1] / 1e6);
+        Arrays.sort(allSamples, BATCH_COUNT / 2, BATCH_COUNT);
+        printFigure("second_half_p99_ms", allSamples[BATCH_COUNT - 1 - BATCH_COUNT / 200] / 1e6);
+        for (String name : List.of("deferral_started", "deferral_raised", "deferral_probe", "segment_sorted")) {
+            printFigure(name, (double) CodeProbes.getCounts().getOrDefault("storage." + name, 0L));
+        }
     }
 
     /** The square of a uniform draw makes the low indexes hot: log 0 of 300 gets 6% of the batches. */
@@ -207,7 +228,13 @@ final class StorageBenchmark {
             PartitionLog existing = directory.getLogStore(0).findLog(id);
             log = existing != null ? existing : directory.getLogStore(0).createLog(id);
             log.appendEpochMarker(log.getEndEpoch() + 2);
-            log.setConfig(new LogConfig(LogConfig.UNLIMITED, LogConfig.UNLIMITED, SEGMENT_BYTES, Long.MAX_VALUE));
+            log.setConfig(new LogConfig(
+                    LogConfig.UNLIMITED,
+                    LogConfig.UNLIMITED,
+                    SEGMENT_BYTES,
+                    Long.MAX_VALUE,
+                    LogConfig.UNLIMITED,
+                    index % 3 == 0 ? DeferralLevel.ALL : DeferralLevel.FOLLOWERS));
             log.setListener(this);
         }
 

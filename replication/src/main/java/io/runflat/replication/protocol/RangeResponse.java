@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaderEpoch the epoch of the first batch, if there is one
  * @param markers the replica's markers from the first batch to the end of the request
  * @param head the replica's remote head, from which the requester may learn that it needs no copy
+ * @param isUnsorted whether the replica reads these records slowly, so that another one should be preferred
  */
 public record RangeResponse(
         long startOffset,
@@ -29,14 +30,18 @@ public record RangeResponse(
         int leaderEpoch,
         RangeData data,
         List<EpochMarker> markers,
-        @Nullable RemoteHead head) {
+        @Nullable RemoteHead head,
+        boolean isUnsorted) {
     /** Precedes a head. Any other response starts with a log start. */
     private static final long HEAD_PREFIX = -1;
+
+    /** With records, takes the field of an unheld range, which earlier releases then ignore. */
+    private static final long UNSORTED_FLAG = 1;
 
     private static final int MAX_HEADER_SIZE = 7 * Long.BYTES + 2 * Integer.BYTES + CompactionState.SIZE;
 
     public RangeResponse(long startOffset, long offset, int leaderEpoch, RangeData data) {
-        this(startOffset, offset, leaderEpoch, data, List.of(), null);
+        this(startOffset, offset, leaderEpoch, data, List.of(), null, false);
     }
 
     public static RangeResponse createUnavailable(long offset) {
@@ -62,7 +67,8 @@ public record RangeResponse(
                     LogPosition.NO_EPOCH,
                     decodeUnheldRange(offset, missingEndOffset),
                     List.of(),
-                    head);
+                    head,
+                    false);
         }
 
         Fields.requireBytes(message, Integer.BYTES);
@@ -85,7 +91,8 @@ public record RangeResponse(
                 leaderEpoch,
                 new RangeData.Records(message, range, heldEndOffset, times),
                 markers,
-                head);
+                head,
+                missingEndOffset == UNSORTED_FLAG);
     }
 
     private static RangeData decodeUnheldRange(long offset, long signedEndOffset) {
@@ -99,7 +106,8 @@ public record RangeResponse(
         return switch (data) {
             case RangeData.Missing(long endOffset) -> endOffset;
             case RangeData.Remote(long endOffset) -> -endOffset;
-            case RangeData.Records _, RangeData.Unavailable _ -> 0;
+            case RangeData.Records _ -> isUnsorted ? UNSORTED_FLAG : 0;
+            case RangeData.Unavailable _ -> 0;
         };
     }
 

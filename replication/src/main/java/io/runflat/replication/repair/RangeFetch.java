@@ -83,6 +83,9 @@ final class RangeFetch {
     /** The replicas that have no good copy from {@link #startOffset} to {@link #missingEndOffset}. */
     private final Set<Integer> lackingBrokerIds = new HashSet<>();
 
+    /** The peers that have answered from an unsorted segment. Each yields to the next peer once. */
+    private final Set<Integer> unsortedBrokerIds = new HashSet<>();
+
     private long anchorOffset;
     private long startOffset;
     private long endOffset;
@@ -211,6 +214,11 @@ final class RangeFetch {
             handleConflict(peerId, conflict.offset());
             return;
         }
+        if (response.isUnsorted() && unsortedBrokerIds.add(peerId) && hasAlternativePeer()) {
+            CodeProbes.recordHit("replication.unsorted_peer_skipped");
+            remainingPeers.add(remainingPeers.remove());
+            return;
+        }
         switch (response.data()) {
             case RangeData.Records records
             when matchesLog(records, response.leaderEpoch()) ->
@@ -220,6 +228,16 @@ final class RangeFetch {
             case RangeData.Missing missing -> skipLackingPeer(peerId, missing.endOffset());
             case RangeData.Unavailable _, RangeData.Remote _ -> remainingPeers.remove();
         }
+    }
+
+    /** Returns whether the next peer may have a sorted copy, and is expected to answer. */
+    private boolean hasAlternativePeer() {
+        return remainingPeers.stream()
+                .skip(1)
+                .limit(1)
+                .anyMatch(peer -> !unsortedBrokerIds.contains(peer.id())
+                        && replica.isPeerAdmitted(peer.id())
+                        && !peers.isImpaired(peer.id()));
     }
 
     /**

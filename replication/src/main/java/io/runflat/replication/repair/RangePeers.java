@@ -94,7 +94,7 @@ final class RangePeers {
     }
 
     /** Returns whether the metadata says that the peer may not answer, although it is not fenced. */
-    private boolean isImpaired(int peerId) {
+    boolean isImpaired(int peerId) {
         ReplicaCondition condition = getCondition(peerId);
         BrokerInfo peer = replica.getShard().findBroker(peerId);
         return (condition.needsSubstitute() && !condition.staysUntilSwap()) || (peer != null && peer.isSlow());

@@ -114,7 +114,7 @@ public final class RangeService implements ConnectionListener {
     private static RangeResponse createResponse(PartitionLog log, long offset, long endOffset, RangeData data) {
         if (!(data instanceof RangeData.Records records)) {
             return new RangeResponse(
-                    log.getStartOffset(), offset, LogPosition.NO_EPOCH, data, List.of(), log.getRemoteHead());
+                    log.getStartOffset(), offset, LogPosition.NO_EPOCH, data, List.of(), log.getRemoteHead(), false);
         }
         long firstOffset = records.range().startOffset();
         List<EpochMarker> markers = log.listEpochMarkers(new OffsetRange(firstOffset, endOffset));
@@ -124,7 +124,8 @@ public final class RangeService implements ConnectionListener {
                 log.getEpochHistory().findEpochOfOffset(firstOffset),
                 data,
                 markers,
-                log.getRemoteHead());
+                log.getRemoteHead(),
+                log.getRanges().isUnsorted(firstOffset));
     }
 
     @Override

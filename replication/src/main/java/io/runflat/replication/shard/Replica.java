@@ -35,6 +35,7 @@ import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.transaction.Participant;
 import io.runflat.replication.transaction.TransactionChannel;
 import io.runflat.storage.BatchLookup;
+import io.runflat.storage.DeferralLevel;
 import io.runflat.storage.EpochHistory;
 import io.runflat.storage.LogConfig;
 import io.runflat.storage.OffsetRange;
@@ -134,11 +135,13 @@ final class Replica implements Partition, PartitionLog.Listener {
         PartitionInfo previous = state.getInfo();
         boolean wasAdmitted = state.isAdmitted();
         state.updateInfo();
-        if (hasConfigChanged) {
+        PartitionInfo info = state.getInfo();
+        if (hasConfigChanged || info.leader() != previous.leader()) {
             applyConfig();
+        }
+        if (hasConfigChanged) {
             startTieredLeader();
         }
-        PartitionInfo info = state.getInfo();
         if (leader != null && info.leaderEpoch() == previous.leaderEpoch()) {
             leader.applyDeletedPrefixes();
         }
@@ -214,7 +217,19 @@ final class Replica implements Partition, PartitionLog.Listener {
                 policy.deletes() ? config.retentionBytes() : LogConfig.UNLIMITED,
                 isTiered ? TieredSegments.getMaxSizeBytes(config) : config.segmentBytes(),
                 isTiered ? TieredSegments.getMaxAgeMs(config) : Math.min(config.segmentMs(), policy.getMaxWaitMs()),
-                policy.compacts() ? policy.minLagMs() : LogConfig.UNLIMITED));
+                policy.compacts() ? policy.minLagMs() : LogConfig.UNLIMITED,
+                chooseDeferralLevel()));
+    }
+
+    /** Uploads, compaction and a new coordinator read every batch, and cannot wait for a sort. */
+    private DeferralLevel chooseDeferralLevel() {
+        TopicInfo topic = state.getTopic();
+        if (state.findRemoteStore() != null
+                || topic.config().getCleanupPolicy().compacts()
+                || topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
+            return DeferralLevel.NONE;
+        }
+        return state.getInfo().leader() == state.getShard().getBrokerId() ? DeferralLevel.ALL : DeferralLevel.FOLLOWERS;
     }
 
     /** Only the leader decides on a deletion. The other replicas adopt its log start. */

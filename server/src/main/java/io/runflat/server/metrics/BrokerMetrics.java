@@ -191,6 +191,14 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
                 directory.map(open -> open.getDamagedPartitions().size()).orElse(0),
                 path);
         scrape.addValue(
+                Metric.DIRECTORY_DEFERRAL_LEVEL,
+                directory.map(open -> open.getDeferralLevel().ordinal()).orElse(0),
+                path);
+        scrape.addValue(
+                Metric.DIRECTORY_UNSORTED_BYTES,
+                directory.map(DataDirectory::getUnsortedBytes).orElse(0L),
+                path);
+        scrape.addValue(
                 Metric.DIRECTORY_QUARANTINED_FILES,
                 directory.map(DataDirectory::getQuarantinedFileCount).orElse(0),
                 path);

@@ -102,6 +102,12 @@ enum Metric {
     DIRECTORY_SCRUB_AGE_SECONDS(
             BROKER, GAUGE, "The time since the last complete scrub pass, or since the broker's start.", "directory"),
     DIRECTORY_DAMAGED_REPLICAS(BROKER, GAUGE, "Replicas with damage that is not repaired.", "directory"),
+    DIRECTORY_DEFERRAL_LEVEL(
+            BROKER,
+            GAUGE,
+            "1 while followers defer their second write for lack of bandwidth, 2 while leaders do too.",
+            "directory"),
+    DIRECTORY_UNSORTED_BYTES(BROKER, GAUGE, "Deferred batches whose second write is outstanding.", "directory"),
     DIRECTORY_QUARANTINED_FILES(BROKER, GAUGE, "Files that recovery could not use and has kept.", "directory"),
     ISR_SHRINK_PROPOSALS_TOTAL(
             BROKER, COUNTER, "Proposals of this broker's leaders to remove a lagging or disconnected follower."),

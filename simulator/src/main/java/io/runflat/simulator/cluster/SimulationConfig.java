@@ -156,6 +156,8 @@ public record SimulationConfig(
                         random.nextDouble(0.1),
                         random.nextInt(1, 5),
                         random.nextInt(256 << 10)))
+                // Small values, so that an ordinary checkpoint starts a deferral, and a run has several passes.
+                .withDeferral(new StorageConfig.Deferral(1, 0.25, 300))
                 .withTiming(new StorageConfig.Timing(
                         timing.tickMs(),
                         timing.retentionCheckMs(),

@@ -147,7 +147,7 @@ public final class DirectoryRecovery {
     }
 
     SegmentReader createSegmentReader() {
-        return new SegmentReader(context, budget, ioLoops.readLoops());
+        return new SegmentReader(context, budget, segmentFiles, ioLoops.readLoops());
     }
 
     private DataDirectory recoverLockedDirectory(FileHandle lock) throws IOException {

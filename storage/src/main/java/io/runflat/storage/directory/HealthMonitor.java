@@ -7,6 +7,7 @@ import io.runflat.storage.StorageConfig;
 import io.runflat.storage.io.DirectoryContext;
 import io.runflat.storage.io.IoTask;
 import io.runflat.storage.io.MonitoredLoop;
+import io.runflat.storage.io.WriteBacklog;
 import io.runflat.storage.log.DirectoryServices;
 import io.runflat.storage.log.ShardLogStore;
 import io.runflat.storage.memory.MemoryBudget;
@@ -70,6 +71,10 @@ final class HealthMonitor {
     /** Each tick also runs {@code maintenance} on the background loop, which makes it a probe of that loop. */
     void startMonitoring(IoTask maintenance) {
         loop.execute(() -> runTick(maintenance));
+    }
+
+    MemoryBudget getMemoryBudget() {
+        return budget;
     }
 
     long getPinnedBytes() {
@@ -155,6 +160,14 @@ final class HealthMonitor {
                 || getBacklogBytes() > config.memory().getPinnedLimitBytes() / 5 * 2) {
             context.budget().recordWriteBacklog();
         }
+        // The backlog of a replay says nothing about the disk.
+        WriteBacklog backlog = new WriteBacklog(
+                walBacklogBytes,
+                getBacklogBytes() - recoveredBacklogBytes,
+                walFraction,
+                context.background().getLoop().getStallNanos(context.clock().getMonotonicNanos()));
+        context.deferral().updateState(backlog);
+        context.scheduler().setFlushShare(context.deferral().getFlushLevel().getFlushShare());
     }
 
     private void writeProbeIfUseful() {

@@ -8,6 +8,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.file.FileHandle;
 import io.runflat.storage.BackgroundLimit;
 import io.runflat.storage.DataDirectory;
+import io.runflat.storage.DeferralLevel;
 import io.runflat.storage.LogStore;
 import io.runflat.storage.VolumeSpace;
 import io.runflat.storage.checkpoint.CheckpointSummary;
@@ -19,6 +20,7 @@ import io.runflat.storage.io.MonitoredLoop;
 import io.runflat.storage.log.DirectoryServices;
 import io.runflat.storage.log.ShardLogStore;
 import io.runflat.storage.segment.SegmentCopier;
+import io.runflat.storage.segment.SegmentSorter;
 import io.runflat.storage.wal.SharedFilePreparer;
 import io.runflat.storage.wal.SharedFileRange;
 import io.runflat.storage.wal.WalCursor;
@@ -56,6 +58,7 @@ final class RecoveredDirectory implements DataDirectory {
     private final WalFilePreparer walFilePreparer;
     private final SharedFilePreparer sharedFilePreparer;
     private final SegmentCopier segmentCopier;
+    private final SegmentSorter segmentSorter;
     private final WalScrubber walScrubber;
     private final WalFileChecker walFileChecker;
     private volatile Identity identity;
@@ -95,7 +98,10 @@ final class RecoveredDirectory implements DataDirectory {
                 new SharedFilePreparer(context, services.walFiles(), identity.walSalt(), this::recordSharedEndIndex);
         this.walFileChecker =
                 new WalFileChecker(context, services.walFiles(), sharedFilePreparer, this::recordWalFileCount);
-        this.segmentCopier = new SegmentCopier(context, services.segmentFiles(), services.segmentWriter());
+        this.segmentSorter = new SegmentSorter(
+                context, services.segmentFiles(), services.segmentWriter(), monitor.getMemoryBudget());
+        this.segmentCopier =
+                new SegmentCopier(context, services.segmentFiles(), services.segmentWriter(), segmentSorter::isSorting);
         this.walScrubber = new WalScrubber(
                 context,
                 services.walFiles(),
@@ -152,6 +158,16 @@ final class RecoveredDirectory implements DataDirectory {
     @Override
     public long getPinnedBytes() {
         return monitor.getPinnedBytes();
+    }
+
+    @Override
+    public DeferralLevel getDeferralLevel() {
+        return context.deferral().getWalLevel();
+    }
+
+    @Override
+    public long getUnsortedBytes() {
+        return services.segmentFiles().getSharedFiles().getUnsortedSegments().getSizeBytes();
     }
 
     @Override
@@ -280,6 +296,7 @@ final class RecoveredDirectory implements DataDirectory {
     }
 
     private void closeFiles() throws IOException {
+        segmentSorter.releaseBuffer();
         try (lock) {
             checkpointer.closeFile();
         }
@@ -290,6 +307,7 @@ final class RecoveredDirectory implements DataDirectory {
         checkFreeSpace();
         services.segmentFiles().deleteFiles(quarantine.takeReleasedPaths());
         quarantine.removeDeletedFiles();
+        segmentSorter.sortIfDue();
         segmentCopier.collectGarbage();
         maintainWal();
         scrubWalIfDue();

@@ -46,6 +46,24 @@ public final class BlockWriter {
         }
     }
 
+    /** Pads up to {@code position}. Blocks that lie wholly before it and have no content are not written. */
+    public void padTo(long position, byte padding) throws IOException {
+        if (Blocks.alignDown(position) > Blocks.alignUp(getPosition())) {
+            finishWriting(padding);
+            stagingPosition = Blocks.alignDown(position);
+        }
+        while (getPosition() < position) {
+            staging.put(padding);
+            writeIfFull();
+        }
+    }
+
+    /** Returns the bytes after the last block boundary, with which a later writer can continue. */
+    public ByteBuffer copyPartialBlock() {
+        int length = staging.position() % FileSystem.BLOCK_SIZE;
+        return ByteBuffer.allocate(length).put(0, staging, staging.position() - length, length);
+    }
+
     /** Pads the last block and writes what is staged. */
     public void finishWriting(byte padding) throws IOException {
         while (staging.position() % FileSystem.BLOCK_SIZE != 0) {

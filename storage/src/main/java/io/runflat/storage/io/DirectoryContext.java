@@ -15,6 +15,7 @@ public record DirectoryContext(
         DirectoryIoStatus status,
         IoScheduler scheduler,
         BackgroundBudget budget,
+        WriteDeferral deferral,
         BackgroundQueue background,
         BlockReader blockReader) {
     public static final String IDENTITY_FILE_NAME = "identity";
@@ -31,7 +32,8 @@ public record DirectoryContext(
                 status,
                 config.timing().tickMs());
         BlockReader blockReader = new BlockReader(fileSystem, path.resolve(IDENTITY_FILE_NAME));
+        WriteDeferral deferral = new WriteDeferral(clock, config, status, budget);
         return new DirectoryContext(
-                path, config, fileSystem, clock, status, scheduler, budget, background, blockReader);
+                path, config, fileSystem, clock, status, scheduler, budget, deferral, background, blockReader);
     }
 }

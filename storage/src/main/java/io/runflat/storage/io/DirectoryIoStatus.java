@@ -33,6 +33,10 @@ public final class DirectoryIoStatus {
         this.path = path;
     }
 
+    Path getPath() {
+        return path;
+    }
+
     public DirectoryHealth getHealth() {
         if (failure.isDone()) {
             return DirectoryHealth.FAILED;

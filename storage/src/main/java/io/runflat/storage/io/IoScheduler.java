@@ -19,7 +19,7 @@ public final class IoScheduler {
 
     private static final int OPERATIONS_PER_SYNC = 4;
     private static final double NANOS_PER_SECOND = 1e9;
-    private static final long SLOW_COMMIT_NANOS = 30_000_000;
+    static final long SLOW_COMMIT_NANOS = 30_000_000;
 
     /** The share of the time that slow commits may take without a reaction, and the burst above that share. */
     private static final double TOLERATED_SLOW_SHARE = 0.02;
@@ -56,6 +56,7 @@ public final class IoScheduler {
     private long totalPauseNanos;
     private double intervalFactorAtBackoff = 1;
     private double writePressure;
+    private double flushShare = 1;
 
     IoScheduler(Clock clock, long minCommitIntervalNanos, BackgroundBudget budget) {
         this.clock = clock;
@@ -88,6 +89,11 @@ public final class IoScheduler {
         writePressure = Math.clamp(pressure, 0, 1);
     }
 
+    /** See {@link io.runflat.storage.DeferralLevel#getFlushShare}. Faster flushes would only delay commits. */
+    public synchronized void setFlushShare(double share) {
+        flushShare = share;
+    }
+
     /** The total of all commits and background writes. */
     public synchronized long getWrittenBytes() {
         return writtenBytes;
@@ -95,14 +101,15 @@ public final class IoScheduler {
 
     public synchronized void recordWrite(int sizeBytes) {
         writtenBytes += sizeBytes;
-        delayNextWrite(Math.max(sizeBytes, OPERATION_COST));
+        // A deferral saves bytes but no operations, so it must not slow small flushes.
+        delayNextWrite(Math.max((long) (sizeBytes / flushShare), OPERATION_COST));
     }
 
     /**
      * The first of consecutive syncs commits the file system's journal, and each further one only flushes the cache.
      */
     public synchronized void recordSyncs(int fileCount) {
-        delayNextWrite((OPERATIONS_PER_SYNC + fileCount - 1) * OPERATION_COST);
+        delayNextWrite((OPERATIONS_PER_SYNC + fileCount - 1L) * OPERATION_COST);
     }
 
     private void recordSlowCommit(long nowNanos, long latencyNanos) {
@@ -127,7 +134,7 @@ public final class IoScheduler {
                         - INTERVAL_RECOVERY_PER_SECOND * (nowNanos - lastBackoffNanos) / NANOS_PER_SECOND);
     }
 
-    private void delayNextWrite(int cost) {
+    private void delayNextWrite(long cost) {
         long nowNanos = clock.getMonotonicNanos();
         double rate = Math.max(MIN_WRITE_RATE, WRITE_RATE_PER_WAL_RATE * walCosts.getRate(nowNanos));
         writeBucket.setRate(rate, WRITE_BURST_BYTES, nowNanos);

@@ -44,7 +44,7 @@ final class LogJournal {
     private final ShardMemory memory;
     private final Runnable onDurableAdvanced;
 
-    /** The large batches that may be unflushed, in offset order. */
+    /** The entries with a location that may be unflushed, in offset order. */
     private final Deque<BatchLocation> locations = new ArrayDeque<>(0);
 
     private List<DurableLimit> durableLimits = List.of();
@@ -74,26 +74,32 @@ final class LogJournal {
     }
 
     /** Logs the last batch of {@code chunk}. Consecutive batches share an entry until it is handed to the writer. */
-    void logBatch(TailChunk chunk, int length) {
+    void logBatch(TailChunk chunk, int length, long baseOffset, boolean needsLocation) {
         if (submitter.findOpenEntry(extensibleEntrySequence) instanceof PendingEntry entry
-                && chunk.equals(entry.chunk)) {
-            entry.endOffset = state.tail.getEndOffset();
+                && chunk.equals(entry.chunk)
+                && (entry.hasLocation() || !needsLocation)) {
+            entry.extendTo(state.tail.getEndOffset());
             submitter.extendEntry(entry, length);
             return;
         }
-        submitBatches(chunk, length, null);
+        submitBatches(chunk, length, needsLocation ? addLocation(chunk, length, baseOffset) : null);
     }
 
     /** Like {@link #logBatch}, but the batch has its own entry, so that a segment can refer to it. */
     void logLargeBatch(TailChunk chunk, int length, long baseOffset) {
-        BatchLocation location = new BatchLocation(baseOffset);
-        locations.add(location);
-        submitBatches(chunk, length, location);
+        submitBatches(chunk, length, addLocation(chunk, length, baseOffset));
         sealNewestEntry();
     }
 
+    private BatchLocation addLocation(TailChunk chunk, int length, long baseOffset) {
+        BatchLocation location = new BatchLocation(
+                baseOffset, state.tail.getEndOffset(), chunk.getChunk().getSizeBytes() - length);
+        locations.add(location);
+        return location;
+    }
+
     List<BatchLocation> listUnflushedLocations() {
-        while (!locations.isEmpty() && locations.getFirst().getBaseOffset() < state.tail.getFlushedOffset()) {
+        while (!locations.isEmpty() && locations.getFirst().getEndOffset() <= state.tail.getFlushedOffset()) {
             locations.removeFirst();
         }
         return List.copyOf(locations);
@@ -186,7 +192,7 @@ final class LogJournal {
 
     /** Lowers the durable position, and the position that each entry in flight will report, to {@code limit}. */
     void limitDurablePosition(LogPosition limit) {
-        while (!locations.isEmpty() && locations.getLast().getBaseOffset() >= limit.offset()) {
+        while (!locations.isEmpty() && locations.getLast().getEndOffset() > limit.offset()) {
             locations.removeLast();
         }
         if (limit.compareTo(new LogPosition(durableEpoch, durableOffset)) < 0) {
@@ -247,6 +253,17 @@ final class LogJournal {
                 @Nullable BatchLocation location) {
             super(header, payload, index, length, location);
             this.chunk = chunk;
+        }
+
+        boolean hasLocation() {
+            return location != null;
+        }
+
+        void extendTo(long offset) {
+            endOffset = offset;
+            if (location != null) {
+                location.extendTo(offset);
+            }
         }
 
         @Override

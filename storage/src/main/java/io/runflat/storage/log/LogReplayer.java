@@ -178,7 +178,7 @@ public final class LogReplayer {
             if (segment == null || segment.batchBytes() >= JournaledLog.DEFAULT_CONFIG.segmentBytes()) {
                 segment = segmentFiles.createSegment(log.partitionId, offset);
             }
-            log.completeFlush(segment, segmentWriter.appendRuns(segment, runs, List.of(), true));
+            log.completeFlush(segment, segmentWriter.appendRuns(segment, runs, List.of(), false, true));
         } catch (DiskFullException e) {
             diskFull = true;
         }

@@ -122,6 +122,14 @@ final class RangeTracker implements LogRanges {
     }
 
     @Override
+    public boolean isUnsorted(long offset) {
+        Extent extent = state.extents.findExtent(offset);
+        return extent != null
+                && extent.isHeld()
+                && log.shard.services.segmentFiles().isUnsorted(extent.segment());
+    }
+
+    @Override
     public long estimateBytes(long startOffset, long endOffset) {
         if (log.isClosed()) {
             // The memory of its tail may have been released.

@@ -148,6 +148,12 @@ final class Scrubber {
                 finishScan();
                 return;
             }
+            if (shard.services.segmentFiles().isUnsorted(extent.segment())) {
+                // One operation per batch would delay the pass without bound. A later pass verifies the copy file.
+                CodeProbes.recordHit("storage.unsorted_segment_not_scrubbed");
+                integrity.scrubOffset = extent.endOffset();
+                return;
+            }
             if (currentExtent == null
                     || currentExtent.segment().id() != extent.segment().id()
                     || currentExtent.startOffset() != extent.startOffset()) {

@@ -120,7 +120,8 @@ final class SegmentFlusher {
     private void startFlush(JournaledLog log) {
         LogTail tail = log.state.tail;
         List<BatchLocation> locations = log.journal.listUnflushedLocations();
-        Segment target = chooseSegment(log, locations);
+        boolean defers = shard.services.context().deferral().getFlushLevel().includesLog(log.getConfig());
+        Segment target = chooseSegment(log, locations, defers);
         long maxBytes =
                 Math.min(2L * config.segments().flushRunBytes(), getSegmentLimitBytes(log) - target.batchBytes());
         long limitOffset = tail.getFlushLimitOffset();
@@ -140,7 +141,7 @@ final class SegmentFlusher {
         CompressionBackoff backoff = log.flushProgress.compressionBackoff;
         boolean compresses = !shard.services.walWriter().isCompressionSuspended() && !backoff.skipAttempt();
         shard.services.context().background().submitPacedTask(() -> {
-            Segment written = appendIfWritable(target, runs, locations, compresses);
+            Segment written = appendIfWritable(target, runs, locations, defers, compresses);
             boolean isWritten = written.endOffset() > target.endOffset();
             shard.loop.execute(() -> {
                 shard.memory.unpinRuns(runs);
@@ -160,9 +161,10 @@ final class SegmentFlusher {
 
     /** Returns {@code target} if an operator has restored its file with another owner. Runs on the background loop. */
     private Segment appendIfWritable(
-            Segment target, List<BatchRun> runs, List<BatchLocation> locations, boolean compresses) throws IOException {
+            Segment target, List<BatchRun> runs, List<BatchLocation> locations, boolean defers, boolean compresses)
+            throws IOException {
         try {
-            return shard.services.segmentWriter().appendRuns(target, runs, locations, compresses);
+            return shard.services.segmentWriter().appendRuns(target, runs, locations, defers, compresses);
         } catch (AccessDeniedException e) {
             if (target.endPosition() == 0) {
                 throw e;
@@ -183,7 +185,7 @@ final class SegmentFlusher {
                 Math.min(backlogShareBytes, config.segments().flushRunBytes()));
     }
 
-    private Segment chooseSegment(JournaledLog log, List<BatchLocation> locations) {
+    private Segment chooseSegment(JournaledLog log, List<BatchLocation> locations, boolean defers) {
         long offset = log.state.tail.getFlushedOffset();
         Chunk chunk = log.state.tail.findChunk(offset);
         int batchBytes = chunk == null ? 0 : RecordBatches.getSize(chunk.getBuffer(), chunk.findPosition(offset));
@@ -194,9 +196,18 @@ final class SegmentFlusher {
                         && batchBytes <= getSegmentLimitBytes(log) - segment.batchBytes()
                         && Math.abs(shard.loop.getClock().getWallClockMs() - segment.createdMs())
                                 < log.getConfig().segmentMs()
-                        && segment.canReference(newestFileIndex, config.sharing())
+                        && (newestFileIndex == BatchLocation.NO_FILE
+                                || acceptsReferences(segment, newestFileIndex, defers))
                 ? segment
                 : shard.services.segmentFiles().createSegment(log.state.partitionId, offset);
+    }
+
+    /** The sorter scans a segment from its start, so deferred batches do not follow many copied ones. */
+    private boolean acceptsReferences(Segment segment, int fileIndex, boolean defers) {
+        return segment.hasReferences()
+                ? segment.canReference(fileIndex, config.sharing())
+                        && !shard.services.segmentFiles().getSharedFiles().isSealed(segment.firstSharedIndex())
+                : !defers || segment.endPosition() <= config.segments().flushRunBytes();
     }
 
     private void completeFlush(JournaledLog log, int generation, Segment target, Segment written, boolean tookAll) {

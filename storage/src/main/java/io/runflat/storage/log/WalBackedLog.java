@@ -206,7 +206,10 @@ final class WalBackedLog implements PartitionLog {
         if (bypass.isActive()) {
             bypass.dropCommittedChunks();
         } else if (length < shard.config.sharing().minBatchBytes()) {
-            journal.logBatch(chunk, length);
+            boolean needsLocation =
+                    shard.services.context().deferral().getWalLevel().includesLog(core.getConfig())
+                            && length >= shard.config.sharing().deferral().minBatchBytes();
+            journal.logBatch(chunk, length, RecordBatches.getBaseOffset(source, index), needsLocation);
         } else {
             journal.logLargeBatch(chunk, length, RecordBatches.getBaseOffset(source, index));
         }

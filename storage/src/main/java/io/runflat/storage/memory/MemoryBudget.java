@@ -55,6 +55,18 @@ public final class MemoryBudget {
         return allocator.buffer(capacityBytes, capacityBytes);
     }
 
+    /** The buffer counts as pinned until {@link #releasePinnedBuffer}. */
+    public ByteBuf allocatePinnedBuffer(int minCapacityBytes) {
+        ByteBuf buffer = allocateBuffer(minCapacityBytes);
+        addPinnedBytes(buffer.capacity());
+        return buffer;
+    }
+
+    public void releasePinnedBuffer(ByteBuf buffer) {
+        addPinnedBytes(-buffer.capacity());
+        buffer.release();
+    }
+
     void addPinnedBytes(long byteCount) {
         pinnedBytes.addAndGet(byteCount);
     }

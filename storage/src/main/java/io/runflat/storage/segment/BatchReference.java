@@ -2,7 +2,6 @@ package io.runflat.storage.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordBatches;
-import io.runflat.storage.file.Blocks;
 import io.runflat.storage.file.Checksums;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -69,8 +68,7 @@ record BatchReference(
                 && position >= 0
                 && position <= MAX_POSITION
                 && copyPosition >= 0
-                && copyPosition <= segment.sharedBytes()
-                && copyPosition == Blocks.alignDown(copyPosition);
+                && copyPosition <= segment.sharedBytes();
     }
 
     ByteBuffer encodeReference(long segmentId) {

@@ -86,6 +86,7 @@ final class ExtentQueries {
         long endPosition = isWhole ? scanner.getNextPosition() : scanner.getPreviousPosition();
         try {
             while (isWhole
+                    && !scanner.hasReachedReadLimit()
                     && scanner.nextBatch(allowsFurtherRead(result.getSizeBytes(), result.getCapacityBytes()))
                     && !scanner.isAtPlaceholder()
                     && result.hasSpace(scanner.getBatchBytes())
@@ -117,7 +118,8 @@ final class ExtentQueries {
                 copyData(read.offset(), data);
                 endOffset = Math.min(scanner.getNextOffset(), extent.endOffset());
                 endPosition = scanner.getNextPosition();
-            } while (scanner.nextBatch(allowsFurtherRead(data.writerIndex(), maxBytes))
+            } while (!scanner.hasReachedReadLimit()
+                    && scanner.nextBatch(allowsFurtherRead(data.writerIndex(), maxBytes))
                     && !scanner.isAtPlaceholder()
                     && data.isWritable(measureCopy(read.offset()))
                     && prepareCopy(read.offset()));

@@ -10,6 +10,7 @@ final class ReadBuffer {
     private final MonitoredLoop loop;
     private ByteBuffer buffer = ByteBuffer.allocate(0);
     private @Nullable ReadBuffer batchBuffer;
+    private @Nullable ReadBuffer referenceBuffer;
 
     ReadBuffer(MonitoredLoop loop) {
         this.loop = loop;
@@ -19,14 +20,20 @@ final class ReadBuffer {
         return loop;
     }
 
-    /**
-     * A second buffer, so that reading a referenced batch or decompressing a block preserves the window of its segment.
-     */
+    /** A second buffer, so that decompressing a block preserves the window of its segment. */
     ReadBuffer getBatchBuffer() {
         if (batchBuffer == null) {
             batchBuffer = new ReadBuffer(loop);
         }
         return batchBuffer;
+    }
+
+    /** A third buffer, which holds referenced batches while blocks between them are decompressed. */
+    ReadBuffer getReferenceBuffer() {
+        if (referenceBuffer == null) {
+            referenceBuffer = new ReadBuffer(loop);
+        }
+        return referenceBuffer;
     }
 
     /** Returns a buffer of exactly {@code sizeBytes} for the next read, which invalidates the previous result. */

@@ -25,7 +25,8 @@ import java.util.OptionalLong;
  * @param createdMs the local wall-clock time of the first write, which only decides when the next segment starts
  * @param writeTimeMs an upper bound, by the {@link ClusterTime}, of the time at which the last batch was committed
  * @param firstSharedIndex the oldest shared file that a reference names, if {@code sharedBytes} is positive
- * @param sharedBytes the size of the batches in shared files, each rounded up to a block
+ * @param sharedBytes the size of the batches in shared files; before format version 4, each is rounded up to a block
+ * @param referenceCount the number of those batches, or 0 before format version 4
  * @param hasTrailers whether a {@link Trailer} follows each plain batch and compressed block, as from format version 3
  *     on
  */
@@ -44,6 +45,7 @@ public record Segment(
         CompactionState compaction,
         int firstSharedIndex,
         long sharedBytes,
+        long referenceCount,
         boolean hasTrailers) {
     static final int HEADER_SIZE = 16;
 
@@ -53,6 +55,9 @@ public record Segment(
     static final String DATA_SUFFIX = ".log";
     static final String INDEX_SUFFIX = ".index";
     static final String COPY_SUFFIX = ".copy";
+
+    /** A copy file that the sorter has not completed. */
+    static final String SORT_SUFFIX = ".sort";
 
     /** Only format version 1 wrote such files. */
     static final String REPAIR_SUFFIX = ".repair";
@@ -77,6 +82,7 @@ public record Segment(
                 CompactionState.NOT_COMPACTED,
                 0,
                 0,
+                0,
                 true);
     }
 
@@ -96,6 +102,7 @@ public record Segment(
                 formatVersion == FormatVersion.FIRST ? CompactionState.NOT_COMPACTED : CompactionState.readFrom(input),
                 input.readInt(),
                 input.readLong(),
+                formatVersion > FormatVersion.THIRD ? input.readLong() : 0,
                 formatVersion > FormatVersion.SECOND && input.readBoolean());
         checkFormat(
                 segment.indexIntervalBytes > 0
@@ -116,7 +123,10 @@ public record Segment(
         output.writeLong(maxTimestampMs).writeInt(maxBatchBytes).writeInt(indexIntervalBytes);
         output.writeLong(createdMs).writeLong(writeTimeMs);
         compaction.writeTo(output);
-        output.writeInt(firstSharedIndex).writeLong(sharedBytes).writeBoolean(hasTrailers);
+        output.writeInt(firstSharedIndex)
+                .writeLong(sharedBytes)
+                .writeLong(referenceCount)
+                .writeBoolean(hasTrailers);
     }
 
     public boolean canReference(int sharedFileIndex, StorageConfig.Sharing config) {
@@ -136,6 +146,11 @@ public record Segment(
 
     public boolean hasReferences() {
         return sharedBytes > 0;
+    }
+
+    /** Whether the referenced batches are so small on average that a replay needs the copy file. */
+    boolean hasSmallReferences(StorageConfig.Sharing config) {
+        return referenceCount > 0 && sharedBytes / referenceCount < config.minBatchBytes();
     }
 
     public WriteTimes getTimes() {
@@ -158,6 +173,7 @@ public record Segment(
                 times.compaction(),
                 firstSharedIndex,
                 sharedBytes,
+                referenceCount,
                 hasTrailers);
     }
 

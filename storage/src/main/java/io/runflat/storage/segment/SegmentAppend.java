@@ -5,8 +5,8 @@ import io.netty.buffer.Unpooled;
 import io.runflat.common.ClusterTime;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
+import io.runflat.storage.StorageConfig;
 import io.runflat.storage.file.BlockWriter;
-import io.runflat.storage.file.Blocks;
 import io.runflat.storage.io.DirectoryContext;
 import io.runflat.storage.wal.BatchLocation;
 import java.io.IOException;
@@ -22,6 +22,7 @@ final class SegmentAppend {
     private final Segment segment;
     private final Trailer trailer;
     private final List<BatchLocation> locations;
+    private final int minReferencedBytes;
     private final boolean compresses;
     private final ByteBuf slots = Unpooled.buffer();
     private int nextLocationIndex;
@@ -33,14 +34,16 @@ final class SegmentAppend {
     private int maxBatchBytes;
     private int firstSharedIndex;
     private long sharedBytes;
+    private long referenceCount;
 
-    /** {@code locations} is in offset order, and starts within or after the first run. */
+    /** {@code locations} is in offset order, and may start before the first run. */
     SegmentAppend(
             DirectoryContext context,
             SharedFiles sharedFiles,
             BlockBuilder pending,
             Segment segment,
             List<BatchLocation> locations,
+            boolean defers,
             boolean compresses) {
         this.context = context;
         this.sharedFiles = sharedFiles;
@@ -49,6 +52,10 @@ final class SegmentAppend {
         this.segment = segment;
         this.trailer = new Trailer(segment);
         this.locations = locations;
+        StorageConfig.Sharing sharing = context.config().sharing();
+        this.minReferencedBytes = defers
+                ? Math.min(sharing.minBatchBytes(), sharing.deferral().minBatchBytes())
+                : sharing.minBatchBytes();
         this.compresses = compresses;
         this.nextSlotPosition = getFirstSlot() * segment.indexIntervalBytes();
         this.batchBytes = segment.batchBytes();
@@ -56,6 +63,7 @@ final class SegmentAppend {
         this.maxBatchBytes = segment.maxBatchBytes();
         this.firstSharedIndex = segment.firstSharedIndex();
         this.sharedBytes = segment.sharedBytes();
+        this.referenceCount = segment.referenceCount();
     }
 
     long getFirstSlot() {
@@ -127,27 +135,37 @@ final class SegmentAppend {
                 segment.compaction(),
                 firstSharedIndex,
                 sharedBytes,
+                referenceCount,
                 segment.hasTrailers());
     }
 
     /** Returns null if the batch must be copied. */
     private @Nullable BatchReference createReference(ByteBuf buffer, int index) {
+        long baseOffset = RecordBatches.getBaseOffset(buffer, index);
+        while (nextLocationIndex < locations.size()
+                && locations.get(nextLocationIndex).getEndOffset() <= baseOffset) {
+            nextLocationIndex++;
+        }
         if (nextLocationIndex == locations.size()
-                || locations.get(nextLocationIndex).getBaseOffset() != RecordBatches.getBaseOffset(buffer, index)) {
+                || locations.get(nextLocationIndex).getBaseOffset() > baseOffset
+                || RecordBatches.getSize(buffer, index) < minReferencedBytes) {
             return null;
         }
-        BatchLocation location = locations.get(nextLocationIndex++);
+
+        BatchLocation location = locations.get(nextLocationIndex);
         int fileIndex = location.getFileIndex();
+        int firstIndex = sharedBytes > 0 ? firstSharedIndex : fileIndex;
         if (!sharedFiles.canReference(fileIndex)
-                || (sharedBytes > 0 && !context.config().sharing().isWithinSpan(firstSharedIndex, fileIndex))) {
+                || sharedFiles.isSealed(firstIndex)
+                || !context.config().sharing().isWithinSpan(firstIndex, fileIndex)) {
             return null;
         }
-        if (sharedBytes == 0) {
-            firstSharedIndex = fileIndex;
-        }
+
+        firstSharedIndex = firstIndex;
         BatchReference reference =
-                BatchReference.createReference(buffer, index, fileIndex, location.getPosition(), sharedBytes);
-        sharedBytes += Blocks.alignUp(reference.sizeBytes());
+                BatchReference.createReference(buffer, index, fileIndex, location.getPosition(index), sharedBytes);
+        sharedBytes += reference.sizeBytes();
+        referenceCount++;
         return reference;
     }
 

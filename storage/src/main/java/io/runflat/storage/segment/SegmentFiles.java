@@ -91,6 +91,7 @@ public final class SegmentFiles {
                 CompactionState.NOT_COMPACTED,
                 0,
                 0,
+                0,
                 true);
     }
 
@@ -139,6 +140,11 @@ public final class SegmentFiles {
         }
     }
 
+    /** Returns whether {@code segment} refers to small batches and has no copy file. Thread-safe. */
+    public boolean isUnsorted(Segment segment) {
+        return sharedFiles.getUnsortedSegments().containsSegment(segment);
+    }
+
     public void syncDirectory() throws IOException {
         context.fileSystem().syncDirectory(getDirectory(context));
     }
@@ -160,6 +166,10 @@ public final class SegmentFiles {
             int suffixIndex = Math.max(0, name.lastIndexOf('.'));
             String suffix = name.substring(suffixIndex);
             OptionalLong id = Segment.parseId(name, suffixIndex);
+            if (id.isPresent() && suffix.equals(Segment.SORT_SUFFIX)) {
+                // Not as an orphan: a queued deletion could remove the file of the next pass.
+                context.fileSystem().deleteIfExists(getDirectory(context).resolve(name));
+            }
             if (id.isEmpty() || !SUFFIXES.contains(suffix)) {
                 continue;
             }

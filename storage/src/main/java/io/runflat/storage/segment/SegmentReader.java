@@ -19,8 +19,10 @@ public final class SegmentReader {
     private final DirectoryContext context;
     private final MemoryBudget budget;
     private final List<ReadBuffer> readBuffers;
+    private final UnsortedSegments unsortedSegments;
 
-    public SegmentReader(DirectoryContext context, MemoryBudget budget, List<EventLoop> readLoops) {
+    public SegmentReader(DirectoryContext context, MemoryBudget budget, SegmentFiles files, List<EventLoop> readLoops) {
+        this.unsortedSegments = files.getSharedFiles().getUnsortedSegments();
         this.context = context;
         this.budget = budget;
         this.readBuffers = readLoops.stream()
@@ -39,6 +41,9 @@ public final class SegmentReader {
             return;
         }
         Segment segment = extent.segment();
+        if (query instanceof SegmentQuery.ReadBatches || query instanceof SegmentQuery.ReadStored) {
+            unsortedSegments.recordRead(segment, context.clock().getMonotonicMs());
+        }
         int readBytes = switch (query) {
             case SegmentQuery.ReadBatches read -> read.sizeBytes();
             case SegmentQuery.ReadStored read -> read.sizeBytes();

@@ -33,6 +33,7 @@ final class SegmentScanner implements Closeable {
     private final Segment segment;
     private final EpochHistory epochs;
     private final ReadBuffer readBuffer;
+    private final ReferenceReader referenceReader;
     private final int maxReadBytes;
     private final @Nullable FileHandle file;
     private final int trailerBytes;
@@ -64,6 +65,8 @@ final class SegmentScanner implements Closeable {
         this.segment = extent.segment();
         this.epochs = epochs;
         this.readBuffer = readBuffer;
+        this.referenceReader =
+                new ReferenceReader(context, segment, epochs, readBuffer.getReferenceBuffer(), readBytes);
         this.maxReadBytes = readBytes;
         this.readBytes = scaleReadBytes(segment, readBytes);
         this.trailerBytes = segment.hasTrailers() ? Trailer.SIZE : 0;
@@ -181,6 +184,11 @@ final class SegmentScanner implements Closeable {
     /** The file position after the last verified batch, before any padding. */
     long getNextPosition() {
         return nextPosition;
+    }
+
+    /** Returns whether a query that may return a prefix must end. */
+    boolean hasReachedReadLimit() {
+        return referenceReader.hasReachedReadLimit();
     }
 
     boolean isAtEnd() {
@@ -307,7 +315,7 @@ final class SegmentScanner implements Closeable {
                     window, batchIndex, readBuffer.getBatchBuffer().prepareBuffer(block.batchBytes()));
             baseOffset = block.baseOffset();
         } else if (reference != null) {
-            batches = new ReferenceReader(context, segment, epochs, readBuffer).readBatch(reference);
+            batches = referenceReader.readBatch(reference);
             baseOffset = reference.baseOffset();
         } else {
             return true;

@@ -49,7 +49,8 @@ final class SegmentVerifier {
         long minEndOffset = hint == null ? 0 : hint.offset() + 1;
         while (!scanner.isAtEnd()
                 && cursor.offset() < query.toOffset()
-                && (readBytes < query.sizeBytes() || cursor.offset() < minEndOffset)) {
+                && ((readBytes < query.sizeBytes() && !scanner.hasReachedReadLimit())
+                        || cursor.offset() < minEndOffset)) {
             // The end of the window is a good end of the step: the next step would read a new window again.
             boolean allowRead = readBytes <= query.sizeBytes() / 2 || cursor.offset() < minEndOffset;
             if (scanner.nextBatch(allowRead) && (!isInResult() || scanner.loadBatch())) {

@@ -45,12 +45,13 @@ public final class SegmentWriter {
 
     /**
      * Returns the description of {@code segment} with {@code runs} appended, by reference where {@code locations}
-     * allow.
+     * allow. Small batches are referenced only if {@code defers}.
      */
-    public Segment appendRuns(Segment segment, List<BatchRun> runs, List<BatchLocation> locations, boolean compresses)
+    public Segment appendRuns(
+            Segment segment, List<BatchRun> runs, List<BatchLocation> locations, boolean defers, boolean compresses)
             throws IOException {
-        SegmentAppend append =
-                new SegmentAppend(context, files.getSharedFiles(), blockBuilder, segment, locations, compresses);
+        SegmentAppend append = new SegmentAppend(
+                context, files.getSharedFiles(), blockBuilder, segment, locations, defers, compresses);
         files.recordUnsyncedWrite(segment);
         Segment written = writeAppend(segment, append, context.scheduler()::recordWrite, output -> {
             for (BatchRun run : runs) {
@@ -74,7 +75,7 @@ public final class SegmentWriter {
             return segment;
         }
         SegmentAppend append =
-                new SegmentAppend(context, files.getSharedFiles(), blockBuilder, segment, List.of(), true);
+                new SegmentAppend(context, files.getSharedFiles(), blockBuilder, segment, List.of(), false, true);
         return writeAppend(
                 segment, append, _ -> {}, output -> append.writeData(data, 0, data.nioBuffer(0, length), output));
     }
@@ -224,7 +225,7 @@ public final class SegmentWriter {
         }
     }
 
-    BlockWriter createWriter(FileHandle file, long position) {
-        return new BlockWriter(file, position, staging, context.scheduler()::recordWrite);
+    BlockWriter createWriter(FileHandle file, long position, IntConsumer onWrite) {
+        return new BlockWriter(file, position, staging, onWrite);
     }
 }

@@ -23,7 +23,9 @@ public final class SharedFiles {
     /** The latest description of each segment that needs shared files. */
     private final NavigableMap<Segment, Segment> dependentSegments = new TreeMap<>(BY_FIRST_FILE);
 
+    private final UnsortedSegments unsortedSegments = new UnsortedSegments();
     private long referencedBytes;
+    private volatile int sealedEndIndex;
     private int oldestIndex;
     private int firstLiveIndex;
     private boolean deleting;
@@ -88,6 +90,21 @@ public final class SharedFiles {
         return fileIndex >= firstLiveIndex;
     }
 
+    /** Returns whether a segment whose references start in this file gets no more of them. Thread-safe. */
+    public boolean isSealed(int firstSharedIndex) {
+        return firstSharedIndex < sealedEndIndex;
+    }
+
+    /** {@code segment} gets no more references, and nor does any segment whose references start no later. */
+    void sealSegment(Segment segment) {
+        sealedEndIndex = Math.max(sealedEndIndex, segment.firstSharedIndex() + 1);
+    }
+
+    /** Thread-safe. */
+    public UnsortedSegments getUnsortedSegments() {
+        return unsortedSegments;
+    }
+
     public boolean containsSegment(Segment segment) {
         return dependentSegments.containsKey(segment);
     }
@@ -96,11 +113,15 @@ public final class SharedFiles {
         removeSegment(segment);
         dependentSegments.put(segment, segment);
         referencedBytes += segment.sharedBytes();
+        if (segment.hasSmallReferences(context.config().sharing())) {
+            unsortedSegments.addSegment(segment);
+        }
     }
 
     void removeSegment(Segment segment) {
         Segment removed = dependentSegments.remove(segment);
         referencedBytes -= removed == null ? 0 : removed.sharedBytes();
+        unsortedSegments.removeSegment(segment);
     }
 
     /**
@@ -108,18 +129,22 @@ public final class SharedFiles {
      */
     @Nullable
     Segment findSegmentToCopy() {
-        long retainedBytes =
-                (long) (firstLiveIndex - oldestIndex) * context.config().wal().fileBytes();
-        long limitBytes = context.status().isFull()
-                ? Math.min(getSpanBytes(), context.config().sharing().maxGarbageBytes())
-                : context.config().sharing().maxGarbageBytes();
         collectionRequested &= context.status().isFull();
-        boolean isDue = collectionRequested || retainedBytes - referencedBytes > limitBytes;
+        boolean isDue = collectionRequested || hasExcessGarbage();
         if (dependentSegments.isEmpty() || hasUnusedFile() || !isDue) {
             return null;
         }
         Segment oldest = dependentSegments.firstEntry().getValue();
         return oldest.canReference(firstLiveIndex, context.config().sharing()) ? null : oldest;
+    }
+
+    boolean hasExcessGarbage() {
+        long retainedBytes =
+                (long) (firstLiveIndex - oldestIndex) * context.config().wal().fileBytes();
+        long limitBytes = context.status().isFull()
+                ? Math.min(getSpanBytes(), context.config().sharing().maxGarbageBytes())
+                : context.config().sharing().maxGarbageBytes();
+        return retainedBytes - referencedBytes > limitBytes;
     }
 
     public void deleteUnusedFiles() {

@@ -1,22 +1,37 @@
 package io.runflat.storage.wal;
 
 /**
- * Where the WAL stored one large batch. It stays unknown unless the batch becomes durable, in one piece, in a shared
- * file. The WAL loop sets it once, and any thread may read it.
+ * Where the WAL stored the batches of one entry, which are consecutive in one chunk. It stays unknown unless the entry
+ * becomes durable, in one piece, in a shared file. The WAL loop sets it once, and any thread may read it.
  */
 public final class BatchLocation {
+
     public static final int NO_FILE = -1;
 
     private final long baseOffset;
+    private final int chunkIndex;
+    private volatile long endOffset;
     private int position;
     private volatile int fileIndex = NO_FILE;
 
-    public BatchLocation(long baseOffset) {
+    /** {@code chunkIndex} is the position of the first batch in its chunk. */
+    public BatchLocation(long baseOffset, long endOffset, int chunkIndex) {
         this.baseOffset = baseOffset;
+        this.endOffset = endOffset;
+        this.chunkIndex = chunkIndex;
     }
 
     public long getBaseOffset() {
         return baseOffset;
+    }
+
+    public long getEndOffset() {
+        return endOffset;
+    }
+
+    /** Requires that the entry is still open. */
+    public void extendTo(long offset) {
+        endOffset = offset;
     }
 
     /** The index of the shared file, or {@link #NO_FILE}. */
@@ -24,9 +39,9 @@ public final class BatchLocation {
         return fileIndex;
     }
 
-    /** Valid once {@link #getFileIndex} has returned an index. */
-    public int getPosition() {
-        return position;
+    /** Maps a position in the chunk to one in the file. Valid once {@link #getFileIndex} has returned an index. */
+    public int getPosition(int batchChunkIndex) {
+        return position + batchChunkIndex - chunkIndex;
     }
 
     void publishLocation(int sharedFileIndex, int filePosition) {

@@ -9,8 +9,8 @@ public abstract class WalEntry {
     final ByteBuffer payload;
     final int payloadIndex;
 
-    /** Not null if the payload is one large batch. */
-    final @Nullable BatchLocation location;
+    /** Not null if a segment may refer to the batches of the payload. */
+    protected final @Nullable BatchLocation location;
 
     int payloadBytes;
 

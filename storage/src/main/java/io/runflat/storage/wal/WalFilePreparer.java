@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Zero-fills new WAL files ahead of the writer, because a synced write to an unwritten extent also commits the file
- * system's journal. Beyond the WAL's normal size the disk is already behind, and zeros would delay the checkpoint
- * further. Such a file is sparse, and its first use fills it. Owned by the background loop.
+ * system's journal. Beyond the WAL's normal size, or after an overload, the disk is already behind, and zeros would
+ * delay the checkpoint further. Such a file is sparse, and its first use fills it. Owned by the background loop.
  */
 public final class WalFilePreparer {
     /** 125 MB/s. When the writer is about to run out, a whole file is written at once, ahead of any flush. */
@@ -63,8 +63,9 @@ public final class WalFilePreparer {
     private void continueFile(int position) throws IOException {
         int fileBytes = context.config().wal().fileBytes();
         // A nearly full disk needs files whose writes allocate nothing.
-        boolean isSparse =
-                position == 0 && pool.hasNormalSize() && context.status().hasSpareSpace();
+        boolean isSparse = position == 0
+                && (pool.hasNormalSize() || context.deferral().skipsZeroFill())
+                && context.status().hasSpareSpace();
         int length = isSparse || pool.isRunningOut()
                 ? fileBytes - position
                 : Math.min(zeros.capacity(), fileBytes - position);
@@ -74,6 +75,7 @@ public final class WalFilePreparer {
                 writeZeros(0, BLOCK_SIZE, false);
                 writeZeros(fileBytes - BLOCK_SIZE, BLOCK_SIZE, true);
             } else {
+                context.deferral().recordZeroFill();
                 writeZeros(position, length, position + length == fileBytes);
             }
             if (position + length < fileBytes) {

@@ -37,6 +37,9 @@ public final class WalWriter {
 
     private static final int CONCURRENT_INTERVAL_FACTOR = 2;
 
+    /** During a deferral, bandwidth is scarcer than space, so a shared file may be mostly batches that are copied. */
+    private static final double DEFERRAL_MIN_FRACTION = 0.25;
+
     private final DirectoryContext context;
     private final WalRateLimit rateLimit;
     private final EventLoop loop;
@@ -219,9 +222,11 @@ public final class WalWriter {
     }
 
     private boolean prefersSharedFile() {
-        return largeBatchBytesInFile
-                        > context.config().sharing().minFraction()
-                                * cursor.file().sizeBytes()
+        double minFraction = context.config().sharing().minFraction();
+        if (context.deferral().isActive()) {
+            minFraction = Math.min(minFraction, DEFERRAL_MIN_FRACTION);
+        }
+        return largeBatchBytesInFile > minFraction * cursor.file().sizeBytes()
                 && !context.status().isFull();
     }
 
@@ -258,6 +263,7 @@ public final class WalWriter {
         long limitedNanos = limitedFrameBytes == 0
                 ? 0
                 : TimeUnit.MILLISECONDS.toNanos(LIMITED_INTERVAL_MS) * frame.capacity() / limitedFrameBytes;
+        context.deferral().recordCommit(frame.capacity(), Math.max(latencyNanos, limitedNanos));
         compression.recordWait(Math.max(0, limitedNanos - latencyNanos));
         long delayNanos = Math.max(builder.isFull() ? 0 : intervalNanos, limitedNanos) - latencyNanos;
         if (delayNanos > 0) {

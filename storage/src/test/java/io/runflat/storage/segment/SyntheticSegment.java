@@ -44,6 +44,7 @@ public final class SyntheticSegment {
                 CompactionState.NOT_COMPACTED,
                 0,
                 0,
+                0,
                 false);
         createSparseFile(SegmentFiles.getDataPath(context, segment), Blocks.alignUp(segment.endPosition()));
         createSparseFile(
