@@ -109,6 +109,7 @@ The first run failed because Ratis rejects a group that lacks the local server, 
 | The mutations `voters-*`, at least one per rule | Unit tests detect each |
 | `QuorumSimulationTest`: the real gate on an abstract Raft, 3,000 seeds | Passes. It detects only 2 of the 6 mutations of rules 4 to 9 (`target-set`, `witness-set`) |
 | `VoterChurn.java` of commit e0482ed9, before these two fixes: 40 changes on real processes while topics are created, each with a `kill -9` | All succeed; 32 kills hit a pending change. The next topic takes at most 390 ms, and all 1,013 exist after a full restart |
+| The same after them, with the files rewritten before each removal for rule 15, on a loaded machine | The 28 changes that fit into 260 s succeed; 23 kills hit a pending one. The next topic takes at most 897 ms. The full restart was not reached |
 
 The cluster simulator's `SimulatedQuorum` has neither the gate nor voter changes. No test covers TLS, pauses, network partitions or produce load during a change,
 a joining voter that needs a snapshot, or `dropObsoleteConfiguration`.
