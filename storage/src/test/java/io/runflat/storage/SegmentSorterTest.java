@@ -236,6 +236,32 @@ final class SegmentSorterTest {
         assertAllBatches();
     }
 
+    /** The sorter's window reaches into shared files that get their batches while it is in use. */
+    @Test
+    void segmentThatJoinsARunningPassIsCopiedFromCurrentFiles() {
+        writeLogs(_ -> {});
+        storage.config = storage.config
+                .withMemoryBudget(32 << 20)
+                .withTiming(new StorageConfig.Timing(5, 500, 5_000, 2_500, 3_000, 86_400_000));
+        storage.restartAfterPowerLoss();
+
+        for (int round = 0; round < 150; round++) {
+            appendBatches(20);
+            storage.scheduler.runForMs(round % 10 == 0 ? 500 : round / 5);
+            for (int index = 0; index < LOG_COUNT; index++) {
+                LogRanges ranges = storage.findLog(index).getRanges();
+                OffsetRange newest = ranges.listHeldRanges().getLast().range();
+                ranges.readRange(
+                        newest.startOffset(), newest.endOffset(), RangeEncoding.BATCHES, WorkClass.BACKFILL, _ -> {});
+            }
+        }
+        restartWithoutDeferral();
+        storage.scheduler.runForMs(20_000);
+
+        assertThat(storage.directory.getUnsortedBytes()).isZero();
+        assertAllBatches();
+    }
+
     private void writeLogs(Consumer<PartitionLog> configurer) {
         storage = new SimulatedStorage(6);
         storage.config =
