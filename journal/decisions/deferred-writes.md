@@ -76,7 +76,16 @@ bin/runflat bench run --controllers 1 --groups 1 --loop-disks --rate 75000 --war
 | **Final** | 125 | All | **74,611** | **1.23** | 124 | 6,423 |
 
 The start of a deferral costs seconds of latency: about 200 MB in memory must still be copied, and the busiest partition's producers then drain their buffers slowly.
-Three brokers at 150,000/s were not measured, because these cores cannot run them.
+
+**The goal of 150,000/s is not shown.** Without a limit these cores carried 146,433/s. At 250 MiB/s, injected by the brokers, they carried 113,122/s against 76,967 for 7fb4efb1, with a p99 above 40 s in both.
+All three directories were degraded by their backlog before they deferred, and one never deferred. The cause of that late detection was not investigated.
+
+Without a limit, at 75,000/s, in alternating runs, nothing was deferred. The CPU figures are higher in both pairs, but they also rise from run to run, so a cost is neither shown nor excluded.
+
+| Run | Revision | p99 ms | CPU µs per message |
+|---|---|---|---|
+| 1; 3 | 7fb4efb1 | 758; 72 | 31.0; 33.3 |
+| 2; 4 | Final, with other changes of that hour | 216; 44 | 32.5; 38.8 |
 
 | Final revision, faults | Result |
 |---|---|
