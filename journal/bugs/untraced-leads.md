@@ -8,7 +8,7 @@ Developers and testers, who are models, saw or suspected these. None has a confi
 | | librdkafka gets a fatal `INVALID_TXN_STATE` when it aborts during a failover, apparently before its partitions are registered |
 | | An aborted transaction of 20 MB delayed its partition for 14 s behind another partition's backlog, against 6.7 s when committed |
 | | Untested on real processes: forced elections, corruption, power loss, the expiry of transactional IDs, Sarama. Simulated clients reuse no sequence |
-| Tiered storage | Tiered `FORCED_ELECTIONS` seed 3154 failed on `58cb6212`, and seed 30 on `25486450`, apparently by the documented limit of a replaced ISR that is cut off. The checker does not exempt it |
+| Tiered storage | Tiered `FORCED_ELECTIONS` seed 3154 failed on `58cb6212`, apparently like [seed 30](replaced-isr-in-the-deletion-checker.md) |
 | | Untested on real processes: power loss, an accepted loss of metadata, lost ranges during an upload, summaries of aborts over evicted records, a broker without store settings |
 | Balancer | The simulator rarely relieves a directory: 100 seeds of `BALANCING` had 2 such moves |
 | Groups | A member with a stored silence may get heartbeat errors while its offsets partition refuses writes |

@@ -32,6 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tiered partition with segments of 20 batches. */
 class TieringTest {
@@ -274,9 +275,7 @@ class TieringTest {
     void expiredProducerContinuesDuringAnOutage(Condition condition) {
         first.clientsKeepTimestamps = true;
         expireEvictedProducer(condition);
-        ByteBuf batch = first.createBatch(UNCACHED_COUNT, 7, 0, 1);
-        batch.setLong(BASE_TIMESTAMP_INDEX, first.process.getWallClockMs());
-        RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, first.process.getWallClockMs());
+        ByteBuf batch = createCurrentBatch();
         long readCount = store.getReadCount();
 
         assertThat(sendAttempts(batch))
@@ -285,6 +284,20 @@ class TieringTest {
                         PartitionError.NOT_LEADER_OR_FOLLOWER,
                         PartitionError.NONE);
         assertThat(store.getReadCount()).isEqualTo(readCount);
+    }
+
+    /** The batch is newer than every evicted record, but by less than the tolerated clock skew. */
+    @Test
+    @ExpectedToFail(
+            value = "With LogAppendTime, the search for an original includes the evicted records of 15 minutes",
+            withExceptions = AssertionError.class)
+    void expiredProducerContinuesDuringAnOutageWithLogAppendTime() {
+        first.clientsKeepTimestamps = true;
+        settings.put("message.timestamp.type", "LogAppendTime");
+        changeSetting("local.retention.ms", 1_000);
+        expireEvictedProducer(Condition.DOWN);
+
+        assertThat(sendAttempts(createCurrentBatch())).contains(PartitionError.NONE);
     }
 
     /** A protocol limit: only the evicted records show whether such a batch is a retry. */
@@ -302,6 +315,14 @@ class TieringTest {
         cluster.scheduler.runForMs(2_000);
         assertThat(sendAttempts(backdated)).endsWith(PartitionError.NONE);
         assertThat(first.getLog().getEndOffset()).isEqualTo(UNCACHED_COUNT + (isRetry ? 0 : 1));
+    }
+
+    /** Returns the second batch of the expired producer, with the current time as its timestamps. */
+    private ByteBuf createCurrentBatch() {
+        ByteBuf batch = first.createBatch(UNCACHED_COUNT, 7, 0, 1);
+        batch.setLong(BASE_TIMESTAMP_INDEX, first.process.getWallClockMs());
+        RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, first.process.getWallClockMs());
+        return batch;
     }
 
     private void expireEvictedProducer(Condition condition) {
