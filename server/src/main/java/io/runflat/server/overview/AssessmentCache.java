@@ -3,6 +3,8 @@ package io.runflat.server.overview;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.server.status.ClusterAssessment;
+import io.runflat.metadata.BrokerInfo;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,7 @@ final class AssessmentCache {
         @SuppressWarnings("ReferenceEquality") // Successive images share an unchanged map of topics.
         boolean isValidFor(ClusterReader.Reading reading) {
             return image.topics() == reading.image().topics()
-                    && image.brokers().equals(reading.image().brokers())
+                    && listBrokerStates(image).equals(listBrokerStates(reading.image()))
                     && image.overrides().equals(reading.image().overrides())
                     && stalledIds.equals(reading.stalledIds());
         }
@@ -33,5 +35,17 @@ final class AssessmentCache {
 
     void clear() {
         entry = null;
+    }
+
+    /** Omits the directories' witness sequences, which change every few seconds under load. */
+    private static List<BrokerInfo> listBrokerStates(ClusterImage image) {
+        return image.brokers().values().stream()
+                .map(broker -> new BrokerInfo(
+                        broker.id(), broker.epoch(), broker.rack(), broker.listeners(), broker.internalEndpoint(), broker.shardCount(),
+                        broker.directories().stream()
+                                .map(directory -> new BrokerInfo.Directory(directory.id(), directory.health(), 0, directory.damagedPartitions()))
+                                .toList(),
+                        broker.fenced(), broker.shuttingDown(), broker.impairment()))
+                .toList();
     }
 }

@@ -114,6 +114,27 @@ class OverviewBuilderTest {
                         false));
     }
 
+    @Test
+    void assessmentIsReusedUntilABrokerChangesMoreThanItsWitness() {
+        AssessmentCache cache = new AssessmentCache();
+        var first = cache.getAssessment(replaceDirectory(DirectoryHealth.HEALTHY, 1));
+
+        assertThat(cache.getAssessment(replaceDirectory(DirectoryHealth.HEALTHY, 2))).isSameAs(first);
+        assertThat(cache.getAssessment(replaceDirectory(DirectoryHealth.FAILED, 2)).underReplicated()).hasSize(3);
+    }
+
+    private ClusterReader.Reading replaceDirectory(DirectoryHealth health, long witnessSequence) {
+        SortedMap<Integer, BrokerInfo> brokers = new TreeMap<>(image.brokers());
+        brokers.put(3, createBroker(3, health, witnessSequence));
+        var changed = new ClusterImage(1, 1, brokers, image.topics(), image.topicsByName());
+        return new ClusterReader.Reading(changed, true, List.of(), Set.of(), null, Map.of());
+    }
+
+    private static BrokerInfo createBroker(int id, DirectoryHealth health, long witnessSequence) {
+        var directory = new BrokerInfo.Directory(new DirectoryId(id), health, witnessSequence, null);
+        return new BrokerInfo(id, 1, null, Map.of(), new Endpoint("broker", id), 1, List.of(directory), false, false);
+    }
+
     private Overview buildOverview(long timeMs, List<Integer> respondingIds) {
         var counters = new TrafficSnapshot.Counters(Map.of(), ByteCounts.ZERO, new ByteCounts(producedBytes, 0));
         List<Long> counts = Arrays.stream(latencies.getCounts()).boxed().toList();
@@ -136,13 +157,7 @@ class OverviewBuilderTest {
 
     private static ClusterImage createImage(int partitionCount, List<Integer> isr) {
         SortedMap<Integer, BrokerInfo> brokers = new TreeMap<>();
-        for (int id : BROKER_IDS) {
-            var directory = new BrokerInfo.Directory(new DirectoryId(id), DirectoryHealth.HEALTHY, 0, null);
-            brokers.put(
-                    id,
-                    new BrokerInfo(
-                            id, 1, null, Map.of(), new Endpoint("broker", id), 1, List.of(directory), false, false));
-        }
+        BROKER_IDS.forEach(id -> brokers.put(id, createBroker(id, DirectoryHealth.HEALTHY, 0)));
         var partition = new PartitionInfo(
                 BROKER_IDS,
                 BROKER_IDS.stream().map(DirectoryId::new).toList(),
