@@ -67,6 +67,9 @@ public final class ClusterVersion {
     /** Brokers report their load, and the metadata has {@link Placements}. */
     public static final int BALANCING = 4;
 
+    /** Every broker reports its activity, so one that does not is unreachable. */
+    public static final int ACTIVITY_REPORTS = 4;
+
     /** The metadata may hold a {@link MetadataRecord.VoterSet}, which replaces the configured voters. */
     public static final int VOTER_CHANGES = 4;
 

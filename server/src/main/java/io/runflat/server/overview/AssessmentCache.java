@@ -1,9 +1,9 @@
 package io.runflat.server.overview;
 
 import io.runflat.common.PartitionId;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.server.status.ClusterAssessment;
-import io.runflat.metadata.BrokerInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,11 +41,19 @@ final class AssessmentCache {
     private static List<BrokerInfo> listBrokerStates(ClusterImage image) {
         return image.brokers().values().stream()
                 .map(broker -> new BrokerInfo(
-                        broker.id(), broker.epoch(), broker.rack(), broker.listeners(), broker.internalEndpoint(), broker.shardCount(),
+                        broker.id(),
+                        broker.epoch(),
+                        broker.rack(),
+                        broker.listeners(),
+                        broker.internalEndpoint(),
+                        broker.shardCount(),
                         broker.directories().stream()
-                                .map(directory -> new BrokerInfo.Directory(directory.id(), directory.health(), 0, directory.damagedPartitions()))
+                                .map(directory -> new BrokerInfo.Directory(
+                                        directory.id(), directory.health(), 0, directory.damagedPartitions()))
                                 .toList(),
-                        broker.fenced(), broker.shuttingDown(), broker.impairment()))
+                        broker.fenced(),
+                        broker.shuttingDown(),
+                        broker.impairment()))
                 .toList();
     }
 }

@@ -38,7 +38,10 @@ record Overview(
     /** The most rows of each list of names or partitions. */
     static final int MAX_ROW_COUNT = 8;
 
-    /** {@code load} is null if the broker did not respond. */
+    /**
+     * {@code load} is null if the broker did not respond. It is then {@code healthy} only if it is drained or may run
+     * release 0.3.0.
+     */
     record Broker(
             int id,
             @Nullable String rack,

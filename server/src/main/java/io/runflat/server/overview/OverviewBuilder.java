@@ -2,6 +2,7 @@ package io.runflat.server.overview;
 
 import io.runflat.control.protocol.BalancerStatus;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.server.status.ActivityInterval;
 import io.runflat.server.status.BrokerActivity;
@@ -41,8 +42,10 @@ final class OverviewBuilder {
         Map<Integer, ActivityInterval> intervals = history.addSample(nowMs, activities);
         ClusterImage image = reading.image();
         ClusterAssessment cluster = assessments.getAssessment(reading);
+        boolean mayBeOlderRelease = image.clusterVersion() < ClusterVersion.ACTIVITY_REPORTS;
         List<Overview.Broker> brokers = cluster.brokers().stream()
-                .map(broker -> describeBroker(broker, activities.get(broker.id()), intervals.get(broker.id())))
+                .map(broker -> describeBroker(
+                        broker, activities.get(broker.id()), intervals.get(broker.id()), mayBeOlderRelease))
                 .toList();
         // The metadata shows a failure only after the controller has decided on it.
         boolean hasUndecidedFailure =
@@ -98,7 +101,10 @@ final class OverviewBuilder {
     }
 
     private static Overview.Broker describeBroker(
-            BrokerSummary broker, @Nullable BrokerActivity activity, @Nullable ActivityInterval interval) {
+            BrokerSummary broker,
+            @Nullable BrokerActivity activity,
+            @Nullable ActivityInterval interval,
+            boolean mayBeOlderRelease) {
         return new Overview.Broker(
                 broker.id(),
                 broker.rack() == null ? null : DisplayNames.escapeName(broker.rack()),
@@ -107,7 +113,7 @@ final class OverviewBuilder {
                 broker.impairment(),
                 broker.cordoned(),
                 broker.isDrained(),
-                broker.isHealthy() && (activity != null || broker.isDrained()),
+                broker.isHealthy() && (activity != null || broker.isDrained() || mayBeOlderRelease),
                 broker.replicaCount() + broker.substituteCount(),
                 broker.leaderCount(),
                 activity == null ? null : describeLoad(activity, interval));

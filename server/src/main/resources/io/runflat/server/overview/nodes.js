@@ -35,6 +35,9 @@ function getBrokerState(broker) {
   if (broker.drained) {
     return { severity: "muted", text: "drained" };
   }
+  if (!broker.load && broker.healthy) {
+    return { severity: "warning", text: "no data (0.3.0?)" };
+  }
   if (!broker.load) {
     return { severity: "critical", text: broker.state === "fenced" ? "down" : "not responding" };
   }
@@ -42,7 +45,7 @@ function getBrokerState(broker) {
     return { severity: broker.state === "fenced" ? "critical" : "warning", text: broker.state };
   }
   return broker.impairment
-    ? { severity: "warning", text: `demoted: ${formatConstant(broker.impairment)}` }
+    ? { severity: "warning", text: formatConstant(broker.impairment) }
     : { severity: "ok", text: broker.cordoned ? "cordoned" : "serving" };
 }
 

@@ -11,11 +11,14 @@ import io.runflat.common.TopicId;
 import io.runflat.kafka.traffic.ByteCounts;
 import io.runflat.kafka.traffic.TrafficSnapshot;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.DeletedPrefixes;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.metadata.security.SecurityImage;
 import io.runflat.server.status.BrokerActivity;
 import io.runflat.server.status.BrokerActivity.GroupOffsets;
 import io.runflat.server.status.BrokerActivity.Offsets;
@@ -63,6 +66,22 @@ class OverviewBuilderTest {
         assertThat(overview.health()).isEqualTo(ClusterHealth.DEGRADED);
         assertThat(overview.brokers().getLast().load()).isNull();
         assertThat(overview.total().producedBytesPerSecond()).isEqualTo(1_000);
+    }
+
+    @Test
+    void brokerWithoutAResponseIsHealthyDuringAnUpgrade() {
+        image = new ClusterImage(
+                1,
+                1,
+                image.brokers(),
+                image.topics(),
+                image.topicsByName(),
+                image.security(),
+                image.overrides(),
+                image.tombstones(),
+                ClusterVersion.ACTIVITY_REPORTS - 1);
+
+        assertThat(buildOverview(0, List.of(1)).health()).isEqualTo(ClusterHealth.HEALTHY);
     }
 
     @Test
@@ -119,8 +138,11 @@ class OverviewBuilderTest {
         AssessmentCache cache = new AssessmentCache();
         var first = cache.getAssessment(replaceDirectory(DirectoryHealth.HEALTHY, 1));
 
-        assertThat(cache.getAssessment(replaceDirectory(DirectoryHealth.HEALTHY, 2))).isSameAs(first);
-        assertThat(cache.getAssessment(replaceDirectory(DirectoryHealth.FAILED, 2)).underReplicated()).hasSize(3);
+        assertThat(cache.getAssessment(replaceDirectory(DirectoryHealth.HEALTHY, 2)))
+                .isSameAs(first);
+        assertThat(cache.getAssessment(replaceDirectory(DirectoryHealth.FAILED, 2))
+                        .underReplicated())
+                .hasSize(3);
     }
 
     private ClusterReader.Reading replaceDirectory(DirectoryHealth health, long witnessSequence) {
@@ -180,6 +202,14 @@ class OverviewBuilderTest {
         var topic =
                 new TopicInfo(TOPIC_ID, "events", TopicConfig.DEFAULT, Collections.nCopies(partitionCount, partition));
         return new ClusterImage(
-                1, 1, brokers, new TreeMap<>(Map.of(TOPIC_ID, topic)), new TreeMap<>(Map.of(topic.name(), topic)));
+                1,
+                1,
+                brokers,
+                new TreeMap<>(Map.of(TOPIC_ID, topic)),
+                new TreeMap<>(Map.of(topic.name(), topic)),
+                SecurityImage.EMPTY,
+                BrokerOverrides.EMPTY,
+                new TreeMap<>(),
+                ClusterVersion.LATEST);
     }
 }
