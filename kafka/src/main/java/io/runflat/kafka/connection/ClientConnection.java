@@ -13,6 +13,7 @@ import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.kafka.memory.ClientMemory.Pool;
 import io.runflat.kafka.memory.HeldBatchMemory;
 import io.runflat.kafka.protocol.ClientSoftware;
+import io.runflat.kafka.schedule.FlowOwner;
 import io.runflat.kafka.schedule.Workers;
 import io.runflat.kafka.security.ClientSession;
 import io.runflat.replication.ClientActivity;
@@ -34,6 +35,7 @@ public final class ClientConnection {
     private final ConnectionLimits limits;
     private final ClientSession session;
     private final RequestMetrics metrics;
+    private final FlowOwner flowOwner;
     private final Workers workers;
     private final Executor loopFlow;
     private final Executor workerFlow;
@@ -74,7 +76,8 @@ public final class ClientConnection {
         this.limits = limits;
         this.session = session;
         this.metrics = metrics;
-        this.workers = limits.workers().withCostListener(session::chargeRequestTime);
+        this.flowOwner = new FlowOwner(session::chargeRequestTime);
+        this.workers = limits.workers().withOwner(flowOwner);
         this.loopFlow = workers.createShardFlow(shard.getIndex());
         this.workerFlow = workers.createFlow(Workers.Kind.REQUEST);
 
@@ -101,6 +104,10 @@ public final class ClientConnection {
     }
 
     /** The time of their tasks counts toward the request quota. */
+    public FlowOwner getFlowOwner() {
+        return flowOwner;
+    }
+
     public Workers getWorkers() {
         return workers;
     }

@@ -319,6 +319,7 @@ final class FetchOperation {
 
     private void sendResponse() {
         session.recordResponse(limited);
+        connection.getFlowOwner().setBacklog(limited);
         List<RecordBuffer> buffers = new ArrayList<>(2);
         for (ShardFetch shardFetch : shardFetches) {
             if (shardFetch != null) {

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,12 +55,11 @@ public final class FairExecutor {
 
     /** The result never runs a task inline. An idle flow needs no cleanup. */
     public Executor createFlow() {
-        return createFlow(_ -> {});
+        return createFlow(new FlowOwner(_ -> {}));
     }
 
-    /** {@code costListener} receives the duration of each task in nanoseconds, on the thread that has run it. */
-    public Executor createFlow(LongConsumer costListener) {
-        return new Flow(costListener);
+    public Executor createFlow(FlowOwner owner) {
+        return new Flow(owner);
     }
 
     private synchronized @Nullable Runner addTask(Flow flow, Runnable task) {
@@ -75,7 +73,8 @@ public final class FairExecutor {
 
     private void enqueueFlow(Flow flow, long nowNanos) {
         // A difference between deadlines is a wait in real time, so the backlog must not multiply differences in cost.
-        long costNanos = Math.max(MIN_COST_NANOS * flow.backlogFactor, flow.costNanos);
+        int backlogFactor = flow.owner.hasBacklog() ? MAX_BACKLOG_FACTOR : flow.backlogFactor;
+        long costNanos = Math.max(MIN_COST_NANOS * backlogFactor, flow.costNanos);
         flow.deadlineNanos = nowNanos + 2 * costNanos * (waitingFlows.size() + 1);
         flow.sequence = nextSequence++;
         waitingFlows.add(flow);
@@ -85,7 +84,7 @@ public final class FairExecutor {
         /** The first task stays here while it runs. */
         private final ArrayDeque<Runnable> tasks = new ArrayDeque<>(1);
 
-        private final LongConsumer costListener;
+        private final FlowOwner owner;
         private long costNanos = initialCostNanos;
         /** One more than the tasks that have run since the queue was last empty. */
         private int backlogFactor = 1;
@@ -93,8 +92,8 @@ public final class FairExecutor {
         private long deadlineNanos;
         private long sequence;
 
-        Flow(LongConsumer costListener) {
-            this.costListener = costListener;
+        Flow(FlowOwner owner) {
+            this.owner = owner;
         }
 
         @Override
@@ -184,7 +183,7 @@ public final class FairExecutor {
         private void finishTask(Flow flow, long costNanos, long nowNanos) {
             // The limit keeps a pause of the process from counting as the task's cost.
             long chargedNanos = Math.min(costNanos, MAX_COST_NANOS);
-            flow.costListener.accept(chargedNanos);
+            flow.owner.recordCost(chargedNanos);
             if (busyTime != null) {
                 busyTime.consumeTokens((double) chargedNanos, nowNanos);
             }

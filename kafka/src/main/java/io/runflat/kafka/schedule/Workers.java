@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -42,7 +41,7 @@ public final class Workers {
     private final Map<Kind, FairExecutor> executors;
     private final List<FairExecutor> shardExecutors;
     private final List<FairExecutor> shardBackgroundExecutors;
-    private final LongConsumer costListener;
+    private final FlowOwner owner;
 
     /**
      * @param loopFactory creates a loop with the given thread name
@@ -51,7 +50,7 @@ public final class Workers {
      */
     public Workers(List<EventLoop> shardLoops, Function<String, EventLoop> loopFactory, int maxBulkThreadCount) {
         executors = new EnumMap<>(Kind.class);
-        costListener = _ -> {};
+        owner = new FlowOwner(_ -> {});
         int shardCount = shardLoops.size();
         for (Kind kind : Kind.values()) {
             int threadCount = switch (kind) {
@@ -74,30 +73,30 @@ public final class Workers {
         shardBackgroundExecutors = createShardExecutors(shardLoops, BACKGROUND_PERCENT);
     }
 
-    private Workers(Workers shared, LongConsumer costListener) {
+    private Workers(Workers shared, FlowOwner owner) {
         this.executors = shared.executors;
         this.shardExecutors = shared.shardExecutors;
         this.shardBackgroundExecutors = shared.shardBackgroundExecutors;
-        this.costListener = costListener;
+        this.owner = owner;
     }
 
-    /** Returns the same queues, whose new flows report the duration of each task in nanoseconds. */
-    public Workers withCostListener(LongConsumer listener) {
-        return new Workers(this, listener);
+    /** Returns the same queues, whose new flows belong to {@code newOwner}. */
+    public Workers withOwner(FlowOwner newOwner) {
+        return new Workers(this, newOwner);
     }
 
     public Executor createFlow(Kind kind) {
-        return Objects.requireNonNull(executors.get(kind)).createFlow(costListener);
+        return Objects.requireNonNull(executors.get(kind)).createFlow(owner);
     }
 
     /** Runs tasks on a shard's loop, in fair order with those of other connections. */
     public Executor createShardFlow(int shardIndex) {
-        return shardExecutors.get(shardIndex).createFlow(costListener);
+        return shardExecutors.get(shardIndex).createFlow(owner);
     }
 
     /** Like {@link #createShardFlow}, but all such flows together get only a part of the loop's time. */
     public Executor createBackgroundFlow(int shardIndex) {
-        return shardBackgroundExecutors.get(shardIndex).createFlow(costListener);
+        return shardBackgroundExecutors.get(shardIndex).createFlow(owner);
     }
 
     private static List<FairExecutor> createShardExecutors(List<EventLoop> loops, int busyPercent) {

@@ -74,6 +74,39 @@ class FairExecutorTest {
     }
 
     @Test
+    void flowPassesFlowsOfEqualCostWhoseOwnersHaveABacklog() {
+        FairExecutor executor = new FairExecutor(List.of(loop), 100, COST_NANOS / 5);
+        FlowOwner owner = new FlowOwner(_ -> {});
+        owner.setBacklog(true);
+        AtomicInteger runCount = new AtomicInteger();
+        for (int index = 0; index < 200; index++) {
+            Executor flow = executor.createFlow(owner);
+            flow.execute(new Runnable() {
+                @Override
+                public void run() {
+                    loop.nowNanos += COST_NANOS / 5;
+                    runCount.incrementAndGet();
+                    // The queue drains before the next request.
+                    loop.execute(() -> flow.execute(this));
+                }
+            });
+        }
+        Executor otherFlow = executor.createFlow();
+        loop.runForMs(1_000);
+
+        for (int index = 0; index < 100; index++) {
+            AtomicBoolean ran = new AtomicBoolean();
+            otherFlow.execute(() -> {
+                loop.nowNanos += COST_NANOS / 5;
+                ran.set(true);
+            });
+            loop.runForMs(2);
+            assertThat(ran).isTrue();
+        }
+        assertThat(runCount.get()).isGreaterThan(5_000);
+    }
+
+    @Test
     void backloggedFlowGetsATurnInEachRoundOfCheaperOnes() {
         FairExecutor executor = new FairExecutor(List.of(loop), 100, COST_NANOS / 5);
         IntStream.range(0, 100).forEach(_ -> startBackloggedFlow(executor, COST_NANOS / 20));
