@@ -103,6 +103,24 @@ class AuditIT {
     }
 
     @Test
+    void changedDefaultIsRecordedForTheTopicsThatItAffects() throws Exception {
+        admin.createTopics(List.of(
+                        new NewTopic("inheriting", 1, (short) 2),
+                        new NewTopic("overriding", 1, (short) 2).configs(Map.of("retention.ms", "1000"))))
+                .all()
+                .get();
+        var operation = new AlterConfigOp(new ConfigEntry("log.retention.ms", "7200000"), AlterConfigOp.OpType.SET);
+        admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.BROKER, ""), List.of(operation)))
+                .all()
+                .get();
+        admin.deleteTopics(List.of("overriding")).all().get();
+
+        waitForEvent("'inheriting'", " (default)'},'new':{'retention.ms':'7200000 (default)'}");
+        waitForEvent("'change'", "'overriding'", "'new':null");
+        assertThat(findEvents("'change'", "'overriding'")).hasSize(2);
+    }
+
+    @Test
     void protectedTopicIsDeletedOnlyAfterItsProtection() throws Exception {
         NewTopic topic = new NewTopic("ledger", 1, (short) 2).configs(Map.of("deletion.protection.enable", "true"));
         admin.createTopics(List.of(topic)).all().get();

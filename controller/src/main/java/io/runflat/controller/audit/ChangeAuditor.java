@@ -182,13 +182,15 @@ public final class ChangeAuditor {
             Resource resource = change.resource();
             Object oldValue = change.oldValue();
             Object newValue = resource.value().get();
-            if (!Objects.equals(oldValue, newValue)) {
+            Object oldParts = describeDifference(oldValue, newValue);
+            Object newParts = describeDifference(newValue, oldValue);
+            if (!Objects.equals(oldParts, newParts)) {
                 AuditLog.recordChange(eventFactory
                         .get()
                         .addField("resourceType", resource.type())
                         .addField("resource", resource.name())
-                        .addField("old", describeDifference(oldValue, newValue))
-                        .addField("new", describeDifference(newValue, oldValue)));
+                        .addField("old", oldParts)
+                        .addField("new", newParts));
             }
         }
         for (MetadataRecord record : otherRecords) {
@@ -226,15 +228,19 @@ public final class ChangeAuditor {
         };
     }
 
-    /** Has the effective value of each setting that either version of the topic overrides. */
+    /** Has the effective value of each setting that either version of the topic overrides, or in which they differ. */
     private static Map<String, Object> describeTopic(TopicValue topic, TopicValue other) {
         Map<String, Object> parts = new LinkedHashMap<>();
         parts.put("id", topic.id());
         parts.put("partitionCount", topic.partitionCount());
         parts.put("replicationFactor", topic.replicationFactor());
         parts.putAll(topic.config().overrides());
-        for (String name : other.config().overrides().keySet()) {
-            parts.computeIfAbsent(name, _ -> topic.config().getValue(TopicSetting.getByName(name)) + " (default)");
+        for (TopicSetting setting : TopicSetting.values()) {
+            String value = topic.config().getValue(setting);
+            if (other.config().overrides().containsKey(setting.getName())
+                    || !value.equals(other.config().getValue(setting))) {
+                parts.putIfAbsent(setting.getName(), value + " (default)");
+            }
         }
         return parts;
     }
