@@ -9,8 +9,11 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SlicedReplicaChangeTest {
+    private static final int LARGE_PARTITION_COUNT = 3_500;
     private static final int PERMIT_COUNT = 64;
     private static final int PARTITION_COUNT = 500;
 
@@ -74,13 +77,13 @@ class SlicedReplicaChangeTest {
         crashFollower(CommitRule.QUORUM);
         assertThat(cluster.proposals).hasSize(PERMIT_COUNT);
 
-        // A new partition epoch settles each open proposal.
+        // A new partition epoch settles each open proposal, which doubles the window.
         cluster.proposals.clear();
-        cluster.commitIsr(1, 2);
+        cluster.isr = List.of(1, 2);
         cluster.setCommitRule(CommitRule.LEAVING_QUORUM);
         cluster.scheduler.runForMs(200);
         assertThat(cluster.proposals)
-                .hasSize(PERMIT_COUNT)
+                .hasSize(2 * PERMIT_COUNT)
                 .allMatch(proposal -> proposal.action() == Action.CONFIRM_COMMIT_RULE);
     }
 
@@ -105,8 +108,9 @@ class SlicedReplicaChangeTest {
 
     @Test
     void restartedBrokerReportsEachPositionOnceAndOnlyAfterItsUnfencing() {
-        cluster.partitionCount = PARTITION_COUNT;
+        cluster.partitionCount = LARGE_PARTITION_COUNT;
         cluster.publishImage();
+        cluster.scheduler.runForMs(500);
         cluster.getBroker(3).crash();
         cluster.getBroker(3).fenced = true;
         cluster.getBroker(3).start();
@@ -117,7 +121,19 @@ class SlicedReplicaChangeTest {
         cluster.getBroker(3).fenced = false;
         cluster.sendImage();
         cluster.scheduler.runForMs(100);
-        assertThat(countReplies(3)).isEqualTo(PARTITION_COUNT);
+        assertThat(countReplies(3)).isEqualTo(LARGE_PARTITION_COUNT);
+        assertThat(cluster.positionReports).allMatch(report -> report.replies().size() <= 3_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 64", "1, 3500"})
+    void limitsOpenAdmissionsUnlessWritesAreRejected(int memberCount, int expectedProposalCount) {
+        cluster.partitionCount = LARGE_PARTITION_COUNT;
+        cluster.isr = List.of(1, 2).subList(0, memberCount);
+        cluster.publishImage();
+        cluster.scheduler.runForMs(500);
+
+        assertThat(cluster.proposals).hasSize(expectedProposalCount);
     }
 
     private int countReplies(int brokerId) {

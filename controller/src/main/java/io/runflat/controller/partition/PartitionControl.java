@@ -42,7 +42,9 @@ public final class PartitionControl {
     private static final long HANDOVER_PACING_MS = 300;
 
     /** A node applies this many changes in about 10 ms, before its code is compiled. */
-    private static final int SLICE_PARTITION_COUNT = 1_000;
+    private static final int INITIAL_SLICE_SIZE = 1_000;
+
+    private static final int MAX_SLICE_SIZE = 8_000;
 
     /** The timeout runs once {@code version}, which asks the leader to drain, has committed. */
     private static final class Handover {
@@ -73,6 +75,9 @@ public final class PartitionControl {
 
     /** Deferred work continues once the brokers have applied this version. */
     private long awaitedVersion;
+
+    /** Doubles with each slice since the last election. */
+    private int sliceSize = INITIAL_SLICE_SIZE;
 
     private int appliedClusterVersion;
 
@@ -182,6 +187,7 @@ public final class PartitionControl {
         countChanges(previous, next);
         if (next.recovering() != previous.recovering()) {
             awaitedVersion = writer.getWrittenVersion();
+            sliceSize = INITIAL_SLICE_SIZE;
         }
         if (!next.recovering()) {
             timedOutTargets.remove(partitionId);
@@ -264,7 +270,7 @@ public final class PartitionControl {
                 .mapToInt(state.getPartitionIndex()::getReplicaCount)
                 .sum();
         boolean mayDefer =
-                replicaCount > SLICE_PARTITION_COUNT && policy.getBrokenLinks().isEmpty();
+                replicaCount > INITIAL_SLICE_SIZE && policy.getBrokenLinks().isEmpty();
         reconcileBrokers(
                 brokerIds,
                 partition -> mayDefer
@@ -301,12 +307,15 @@ public final class PartitionControl {
     private void continueDeferredWork(long elapsedMs, long appliedVersion, IntPredicate hasSpareCapacity) {
         boolean isSliceDue = appliedVersion >= awaitedVersion;
         long recordCount = writer.getRecordCount();
-        while (isSliceDue && !deferredIds.isEmpty() && writer.getRecordCount() - recordCount < SLICE_PARTITION_COUNT) {
+        while (isSliceDue && !deferredIds.isEmpty() && writer.getRecordCount() - recordCount < sliceSize) {
             PartitionId partitionId = deferredIds.remove();
             PartitionInfo partition = state.findPartition(partitionId);
             if (partition != null && partition.commitsOnQuorum()) {
                 writeChange(partitionId, new PartitionChange(partition));
             }
+        }
+        if (writer.getRecordCount() > recordCount) {
+            sliceSize = Math.min(MAX_SLICE_SIZE, 2 * sliceSize);
         }
         substitutes.advanceTime(elapsedMs, isSliceDue, hasSpareCapacity);
         if (writer.getRecordCount() > recordCount) {

@@ -126,11 +126,18 @@ final class IsrPolicy {
                         (first, second) -> info.isPreferredMember(second.brokerId) ? second : first);
             }
         }
-        if (!candidatesBySlot.isEmpty()) {
-            proposeCandidates(candidatesBySlot.values(), this::findOccupant);
-        } else {
+        if (candidatesBySlot.isEmpty()) {
             proposeReplacement();
+        } else if (mayCommitsAwaitAdmission() || proposer.tryAcquirePermit()) {
+            proposeCandidates(candidatesBySlot.values(), this::findOccupant);
         }
+    }
+
+    private boolean mayCommitsAwaitAdmission() {
+        return !hasEnoughReplicas()
+                || replica.getInfo().lacksWritableReplicas(shard::findBroker)
+                || replicaSet.getReplicas().stream()
+                        .anyMatch(member -> isLagging(member) || (member.inIsr && hasDegradedDirectory(member)));
     }
 
     /**

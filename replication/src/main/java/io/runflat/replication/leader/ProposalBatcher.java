@@ -22,6 +22,11 @@ public final class ProposalBatcher {
     private static final long REQUEST_TIMEOUT_MS = 2_000;
     private static final long BATCH_DELAY_NANOS = 2_000_000;
 
+    /**
+     * The next request waits for a full one. Otherwise they would time out in the controller's queue, and be repeated.
+     */
+    private static final int MAX_PROPOSALS_PER_REQUEST = 3_000;
+
     private final ShardContext shard;
     private final ControllerChannel controller;
     private final ProposalWindow window;
@@ -29,8 +34,9 @@ public final class ProposalBatcher {
     private final CoalescedTask deletionTask;
     private final Map<PartitionId, Deletion> deletions = new LinkedHashMap<>();
     private boolean deletionRequestOpen;
-    private List<Proposal> proposals = new ArrayList<>();
-    private List<Consumer<ControllerError>> callbacks = new ArrayList<>();
+    private boolean isFullRequestOpen;
+    private final List<Proposal> proposals = new ArrayList<>();
+    private final List<Consumer<ControllerError>> callbacks = new ArrayList<>();
 
     public ProposalBatcher(ShardContext shard, ControllerChannel controller) {
         this.shard = shard;
@@ -71,15 +77,29 @@ public final class ProposalBatcher {
     }
 
     private void sendBatch() {
-        AlterPartitionsRequest request =
-                new AlterPartitionsRequest(shard.getBrokerId(), shard.getBrokerEpoch(), proposals);
-        List<Consumer<ControllerError>> batchCallbacks = callbacks;
-        proposals = new ArrayList<>();
-        callbacks = new ArrayList<>();
+        if (isFullRequestOpen || proposals.isEmpty()) {
+            return;
+        }
+        int proposalCount = Math.min(proposals.size(), MAX_PROPOSALS_PER_REQUEST);
+        boolean isFull = proposalCount == MAX_PROPOSALS_PER_REQUEST;
+        isFullRequestOpen = isFull;
+        AlterPartitionsRequest request = new AlterPartitionsRequest(
+                shard.getBrokerId(), shard.getBrokerEpoch(), removeFirstElements(proposals, proposalCount));
+        List<Consumer<ControllerError>> batchCallbacks = removeFirstElements(callbacks, proposalCount);
         controller.send(request, REQUEST_TIMEOUT_MS, shard.getLoop(), response -> {
             for (int i = 0; i < batchCallbacks.size(); i++) {
                 batchCallbacks.get(i).accept(response.errors().get(i));
             }
+            if (isFull) {
+                isFullRequestOpen = false;
+                sendBatch();
+            }
         });
+    }
+
+    private static <T> List<T> removeFirstElements(List<T> elements, int count) {
+        List<T> removed = List.copyOf(elements.subList(0, count));
+        elements.subList(0, count).clear();
+        return removed;
     }
 }

@@ -6,24 +6,30 @@ import java.util.ArrayDeque;
 
 /**
  * Limits one shard's open proposals for which no commit waits. A broker's failure causes such proposals for most of its
- * partitions at once, and every node would process them ahead of the elections.
+ * partitions at once, and every node would process them ahead of the elections. The window grows by one with each
+ * proposal that is settled while others wait, and starts again once all are settled.
  */
 final class ProposalWindow {
-    static final int PERMIT_COUNT = 64;
+    private static final int INITIAL_SIZE = 64;
+    private static final int MAX_SIZE = 1_024;
 
     private final ArrayDeque<Runnable> waiters = new ArrayDeque<>();
     private final CoalescedTask resumeTask;
-    private int freePermitCount = PERMIT_COUNT;
+    private int size = INITIAL_SIZE;
+    private int openCount;
 
     ProposalWindow(EventLoop loop) {
         this.resumeTask = new CoalescedTask(loop, this::resumeWaiters);
     }
 
     boolean tryAcquirePermit() {
-        if (freePermitCount == 0) {
+        if (openCount == 0 && waiters.isEmpty()) {
+            size = INITIAL_SIZE;
+        }
+        if (openCount >= size) {
             return false;
         }
-        freePermitCount--;
+        openCount++;
         return true;
     }
 
@@ -33,14 +39,15 @@ final class ProposalWindow {
     }
 
     void releasePermit() {
-        freePermitCount++;
+        openCount--;
         if (!waiters.isEmpty()) {
+            size = Math.min(MAX_SIZE, size + 1);
             resumeTask.requestRun();
         }
     }
 
     private void resumeWaiters() {
-        while (freePermitCount > 0 && !waiters.isEmpty()) {
+        while (openCount < size && !waiters.isEmpty()) {
             waiters.remove().run();
         }
     }

@@ -40,6 +40,9 @@ final class PositionReporter {
 
     private static final long REQUEST_TIMEOUT_MS = 2_000;
 
+    /** Larger requests of all shards would time out in the controller's queue, and be repeated. */
+    private static final int MAX_REPLIES_PER_REQUEST = 3_000;
+
     /** Bounds a response. The last range then covers all later ones. */
     private static final int MAX_MISSING_RANGE_COUNT = 16;
 
@@ -130,7 +133,7 @@ final class PositionReporter {
         // Otherwise the next tick would repeat these replies at once.
         boolean isRepetition = replies.size() == startTimesMs.size();
         if (!replies.isEmpty()) {
-            sendReport(new ReportPositionsRequest(shard.getBrokerId(), shard.getBrokerEpoch(), replies), isRepetition);
+            sendParts(replies, 0, isRepetition);
         }
     }
 
@@ -166,16 +169,19 @@ final class PositionReporter {
         if (replies.isEmpty() && !isSearching) {
             return !isRepetition;
         }
+        if (!isSearching) {
+            sendParts(replies, 0, isRepetition);
+            return true;
+        }
         // The replies omit the logs of a failed directory, which the controller may not know to have failed.
-        boolean isSearchComplete = isSearching && !logs.hasDirectoryWithHealth(DirectoryHealth.FAILED);
-        ReportPositionsRequest request = new ReportPositionsRequest(
-                shard.getBrokerId(),
-                shard.getBrokerEpoch(),
+        boolean isSearchComplete = !logs.hasDirectoryWithHealth(DirectoryHealth.FAILED);
+        // One request, because another controller could get a later part.
+        sendReport(
                 replies,
                 isSearchComplete
                         ? new Search(image.version(), shardIndex, shardCount, logs.listKnownBrokerIds())
-                        : null);
-        sendReport(request, isRepetition);
+                        : null,
+                () -> scheduleRepetition(replies.size()));
         return true;
     }
 
@@ -184,20 +190,32 @@ final class PositionReporter {
         wasUnfenced |= broker != null && !broker.fenced();
     }
 
-    /** The interval starts with the response, so that a busy controller gets no repetition. */
-    private void sendReport(ReportPositionsRequest request, boolean isRepetition) {
-        openRequestCount++;
-        controller.send(request, REQUEST_TIMEOUT_MS, shard.getLoop(), response -> {
-            openRequestCount--;
-            if (isRepetition) {
-                scheduleRepetition(request.replies().size());
-            }
-            if (response.error() != ControllerError.NONE) {
-                nextRepeatTimeMs = Math.min(nextRepeatTimeMs, shard.getTimeMs() + REPEAT_INTERVAL_MS);
+    /** Sends each part after the response to the previous one. {@code sentCount} replies have been sent. */
+    private void sendParts(List<Reply> replies, int sentCount, boolean isRepetition) {
+        int endIndex = Math.min(replies.size(), sentCount + MAX_REPLIES_PER_REQUEST);
+        sendReport(replies.subList(sentCount, endIndex), null, () -> {
+            if (endIndex < replies.size()) {
+                sendParts(replies, endIndex, isRepetition);
+            } else if (isRepetition) {
+                scheduleRepetition(replies.size());
             }
         });
     }
 
+    private void sendReport(List<Reply> replies, @Nullable Search search, Runnable onSuccess) {
+        openRequestCount++;
+        var request = new ReportPositionsRequest(shard.getBrokerId(), shard.getBrokerEpoch(), replies, search);
+        controller.send(request, REQUEST_TIMEOUT_MS, shard.getLoop(), response -> {
+            openRequestCount--;
+            if (response.error() == ControllerError.NONE) {
+                onSuccess.run();
+            } else {
+                scheduleRepetition(0);
+            }
+        });
+    }
+
+    /** The interval starts with the response, so that a busy controller gets no repetition. */
     private void scheduleRepetition(int replyCount) {
         nextRepeatTimeMs = shard.getTimeMs() + Math.max(REPEAT_INTERVAL_MS, replyCount / MAX_REPEATED_REPLIES_PER_MS);
     }
