@@ -2,6 +2,14 @@
 
 Three were listed as limits. A model that had not written those arguments tried to refute each with a fix.
 
+## A backlog at a leader that returns
+
+A tester's librdkafka producer, above a quota, had 7 s of requests unread at leader A. The leadership went to B, and returned 3 s later. Key 800 was stored after 1395, in 3 of 3 runs, and never without a quota.
+B holds the later batches until A has read its input. A is then leader again, and holds what it reads until B has completed its batches. That cycle is broken in favor of the earlier leader, B.
+
+Favoring A is no fix. The client returns to the same socket, so its newest batches directly follow the backlog, and nothing marks the boundary: the backlog can extend into the client's own buffers.
+A fix must prevent the return while B still holds batches, which needs the controller to know of the barrier. It is a known issue.
+
 ## Retries on another connection: refuted where a broker saw the batches
 
 The argument was that batches on two connections have no order. But the Java client and kafka-python retry the same bytes, and the broker that rejected them

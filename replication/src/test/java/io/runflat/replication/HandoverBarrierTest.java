@@ -70,6 +70,24 @@ class HandoverBarrierTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A re-elected leader treats its unread input as later than the batches that its successor holds",
+            withExceptions = AssertionError.class)
+    void unreadInputOfAReelectedLeaderPrecedesTheBatchesThatItsSuccessorHolds() {
+        electLeader(2);
+        delayInput();
+        AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
+        cluster.scheduler.runForMs(500);
+        cluster.electLeader(1, List.of(1, 2, 3));
+        cluster.scheduler.runForMs(500);
+        readFirstBatch();
+        cluster.waitForResult(second);
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(formerLeader.readCommitted()).containsExactly(0L, 1L, 2L);
+    }
+
+    @Test
     void batchDoesNotOvertakeOneThatAClosedReplicaHolds() {
         AppendResult first = holdBatchInClosedReplica();
         AppendResult second = leader.redirectBatch(leader.createBatch(2, NO_PRODUCER_ID, -1, -1), CONNECTION_ID);

@@ -12,6 +12,7 @@ import com.nimbusds.jwt.proc.BadJWTException;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import io.runflat.common.Clock;
+import java.nio.charset.StandardCharsets;
 import java.text.ParseException;
 import java.util.Arrays;
 import java.util.Date;
@@ -102,7 +103,9 @@ final class OAuthBearerExchange implements SaslExchange {
     }
 
     private SaslStep createLogin(JWTClaimsSet claims, @Nullable String authorizationId, long nowMs) {
-        if (!(claims.getClaim(config.subjectClaim()) instanceof String user) || user.isBlank()) {
+        if (!(claims.getClaim(config.subjectClaim()) instanceof String user)
+                || user.isBlank()
+                || !StandardCharsets.UTF_8.newEncoder().canEncode(user)) {
             return new SaslStep.Failure("the token's claim " + config.subjectClaim() + " is not a user name");
         }
         if (authorizationId != null

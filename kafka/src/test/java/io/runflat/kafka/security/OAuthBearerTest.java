@@ -87,6 +87,17 @@ class OAuthBearerTest {
     }
 
     @Test
+    void rejectsAUserNameThatUtf8CannotEncode() throws Exception {
+        String claims = createClaims("{}").toString().replace("alice", "alice\\ud800");
+        JWSObject token = new JWSObject(
+                new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(key.getKeyID()).build(), new Payload(claims));
+        token.sign(new DefaultJWSSignerFactory().createJWSSigner(key));
+
+        assertThat(logIn(token.serialize()))
+                .isEqualTo(new SaslStep.Failure("the token's claim sub is not a user name"));
+    }
+
+    @Test
     void rejectsUnsignedForgedAndAlteredTokens() throws Exception {
         JWSObject keyedByPublicKey = new JWSObject(new JWSHeader(JWSAlgorithm.HS256), createClaims("{}"));
         keyedByPublicKey.sign(new MACSigner(key.toECKey().toPublicKey().getEncoded()));
