@@ -126,6 +126,18 @@ class MetadataRefreshTriggerTest {
         assertThat(client.isClosedWithin(3_200)).isTrue();
     }
 
+    @Test
+    void transactionOfOneGroupDoesNotConfirmTheCoordinatorOfAnother() {
+        sendSoftwareName("librdkafka");
+        moveCoordinator();
+        addOffsets();
+        endTransaction();
+
+        client.callApi(new AddOffsetsToTxnRequestData().setGroupId("other"), 0, AddOffsetsToTxnResponseData.class);
+
+        assertThat(client.isClosedWithin(3_200)).isTrue();
+    }
+
     /** The first transaction's offsets may have reached the former coordinator, which then stays in the cache. */
     @Test
     void closesOnceForAMoveBeforeTheEndOfThePreviousTransaction() {

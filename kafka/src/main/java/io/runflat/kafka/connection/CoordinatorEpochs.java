@@ -8,52 +8,56 @@ import java.util.SequencedMap;
 import java.util.UUID;
 
 /**
- * Tells whether a group coordinator has moved since a transactional producer last reached one. The state is per
- * producer, because it must outlive a closed connection. An epoch is the sum of the offsets topic's leader epochs.
+ * Tells whether a group coordinator has moved since a transactional producer last reached that group's. The state is
+ * per producer, because it must outlive a closed connection. An epoch is the sum of the offsets topic's leader epochs.
  * Thread-safe.
  */
 public final class CoordinatorEpochs {
-    private static final int MAX_PRODUCER_COUNT = 100_000;
+    private static final int MAX_ENTRY_COUNT = 100_000;
 
-    /** A producer that this broker does not know may have cached the first coordinators. */
-    private static final ProducerEpochs UNKNOWN = new ProducerEpochs(0, 0);
+    /** A producer's last AddOffsetsToTxn, which an EndTxn or the addition of another group confirms. */
+    private record Addition(UUID groupKey, long epoch) {}
 
     /**
-     * @param confirmed the producer's cached coordinators are at least as recent as this epoch
-     * @param pending the epoch at its last AddOffsetsToTxn, which an EndTxn confirms
+     * The producer's cached coordinator is at least as recent as this epoch: for a group key that group's, and for a
+     * producer key all. Without an entry, it may be the first one.
      */
-    private record ProducerEpochs(long confirmed, long pending) {}
+    private final SequencedMap<UUID, Long> confirmedEpochs = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
-    /** From the least recently used one. */
-    private final SequencedMap<UUID, ProducerEpochs> epochsByProducerKey =
+    private final SequencedMap<UUID, Addition> additionsByProducerKey =
             new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
     synchronized void recordNewProducer(UUID producerKey, ClusterImage image) {
-        long epoch = computeEpoch(image);
-        putEpochs(producerKey, new ProducerEpochs(epoch, epoch));
+        putEntry(confirmedEpochs, producerKey, computeEpoch(image));
     }
 
-    synchronized void recordAddedOffsets(UUID producerKey, ClusterImage image) {
-        putEpochs(producerKey, new ProducerEpochs(getEpochs(producerKey).confirmed(), computeEpoch(image)));
+    /** {@code groupKey} identifies the pair of the producer and the group. */
+    synchronized void recordAddedOffsets(UUID producerKey, UUID groupKey, ClusterImage image) {
+        Addition previous = additionsByProducerKey.get(producerKey);
+        if (previous != null && !previous.groupKey().equals(groupKey)) {
+            confirmAddition(producerKey);
+        }
+        putEntry(additionsByProducerKey, producerKey, new Addition(groupKey, computeEpoch(image)));
     }
 
-    synchronized void recordEnd(UUID producerKey) {
-        epochsByProducerKey.computeIfPresent(
-                producerKey, (_, epochs) -> new ProducerEpochs(epochs.pending(), epochs.pending()));
+    synchronized void confirmAddition(UUID producerKey) {
+        Addition addition = additionsByProducerKey.remove(producerKey);
+        if (addition != null) {
+            putEntry(confirmedEpochs, addition.groupKey(), addition.epoch());
+        }
     }
 
     synchronized boolean hasCoordinatorMoved(UUID producerKey, ClusterImage image) {
-        return getEpochs(producerKey).confirmed() != computeEpoch(image);
+        Addition addition = additionsByProducerKey.get(producerKey);
+        long groupEpoch = addition == null ? 0 : confirmedEpochs.getOrDefault(addition.groupKey(), 0L);
+        return Math.max(groupEpoch, confirmedEpochs.getOrDefault(producerKey, 0L)) != computeEpoch(image);
     }
 
-    private ProducerEpochs getEpochs(UUID producerKey) {
-        return epochsByProducerKey.getOrDefault(producerKey, UNKNOWN);
-    }
-
-    private void putEpochs(UUID producerKey, ProducerEpochs epochs) {
-        epochsByProducerKey.put(producerKey, epochs);
-        if (epochsByProducerKey.size() > MAX_PRODUCER_COUNT) {
-            epochsByProducerKey.pollFirstEntry();
+    /** Evicts the least recently used entry. */
+    private static <V> void putEntry(SequencedMap<UUID, V> entries, UUID key, V value) {
+        entries.put(key, value);
+        if (entries.size() > MAX_ENTRY_COUNT) {
+            entries.pollFirstEntry();
         }
     }
 

@@ -45,12 +45,14 @@ final class CoordinatorLookupTrigger {
             when isLibrdkafka() -> {
                 waitingProducerKey = createKey(addition.transactionalId());
                 epochs.recordAddedOffsets(
-                        waitingProducerKey, connection.getShard().getImage());
+                        waitingProducerKey,
+                        createKey(addition.transactionalId() + "\0" + addition.groupId()),
+                        connection.getShard().getImage());
             }
             case EndTxnRequestData end
             when isLibrdkafka() -> {
                 waitingProducerKey = null;
-                epochs.recordEnd(createKey(end.transactionalId()));
+                epochs.confirmAddition(createKey(end.transactionalId()));
             }
             default -> {}
         }
@@ -87,8 +89,8 @@ final class CoordinatorLookupTrigger {
     }
 
     /** Has a fixed size. The request is not authorized yet, so each principal has its own keys. */
-    private UUID createKey(String transactionalId) {
+    private UUID createKey(String name) {
         String principal = connection.getSession().getPermissions().getSubject().principal();
-        return UUID.nameUUIDFromBytes((principal + "\0" + transactionalId).getBytes(StandardCharsets.UTF_8));
+        return UUID.nameUUIDFromBytes((principal + "\0" + name).getBytes(StandardCharsets.UTF_8));
     }
 }
