@@ -125,6 +125,9 @@ That holds for any order of replication. With the order of `ReplicationOrder` an
 - **Formation.** If all controllers of the first set are removed, emptied and started, they form a new cluster. Its formation ID differs, so brokers with data reject it.
 - **A leaving voter that has missed the previous addition** does not vote for the added one. If the leader crashes while only that one has the removal's joint entry, no leader is elected until it returns.
   The model found this once it had `ReplicationOrder` (`voters-stale-leaving-voter`). Holding the added voter back until every old one knows it would stall the commits when a second follower fails, so it stays.
+  A tester showed it on real processes: three of four voters elected nobody for 40 s, until the leader's return. They did at once if the leaving voter had the addition.
+  **An old disk has the same effect without a pending change**, which the model's progress check excludes. With the voters 11, 14 and 15, 14 was killed and 11 returned on a disk from before the addition of 15.
+  Its gate required the position of 15, for which Ratis does not vote. With a disk from after the last change, 15 was elected.
 - **The brokers are a fixed set in the model.** If a majority of an earlier set of brokers was unregistered and returns with its disks, it can confirm an old log that rule 3 should have exposed.
 - **The model assumes that broker witnesses arrive while a quorum still has the entry.** Today's gate has its delay of 3 s for that. Delayed votes and acknowledgments are not modelled, and terms are unique.
 - A change needs every staying voter and half of the brokers. To replace a lost one of three, start an empty controller with its ID, as today.

@@ -9,13 +9,14 @@ import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.ProtocolVersions;
 import io.runflat.transport.Transport;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /** Silently drops all messages in both directions while it is isolated. */
 final class IsolatableTransport implements Transport {
     private final Transport delegate;
     private volatile boolean isolated;
-    private volatile boolean dropsAppends;
+    private volatile IntPredicate dropsAppendsTo = _ -> false;
 
     IsolatableTransport(Transport delegate) {
         this.delegate = delegate;
@@ -25,15 +26,14 @@ final class IsolatableTransport implements Transport {
         this.isolated = isolated;
     }
 
-    /** Drops outbound APPEND_ENTRIES requests, so that this member can win an election but commit nothing. */
-    void setDropsAppends(boolean dropsAppends) {
-        this.dropsAppends = dropsAppends;
+    /** Drops outbound APPEND_ENTRIES requests to the matching node IDs, which still get all other requests. */
+    void setDropsAppendsTo(IntPredicate dropsAppendsTo) {
+        this.dropsAppendsTo = dropsAppendsTo;
     }
 
-    private boolean isDroppedAppend(ByteBuf request) {
-        return dropsAppends
-                && PeerProtocol.REQUEST_CODEC.decode(request.duplicate()).method()
-                        == PeerProtocol.Method.APPEND_ENTRIES;
+    private boolean isDroppedAppend(ByteBuf message) {
+        PeerProtocol.Request request = PeerProtocol.REQUEST_CODEC.decode(message.duplicate());
+        return request.method() == PeerProtocol.Method.APPEND_ENTRIES && dropsAppendsTo.test(request.targetNodeId());
     }
 
     @Override

@@ -121,8 +121,13 @@ final class TestMember implements MetadataLog.Listener {
         transport.setIsolated(isolated);
     }
 
+    /** With {@code dropsAppends}, this member can win an election but commit nothing. */
     void setDropsAppends(boolean dropsAppends) {
-        transport.setDropsAppends(dropsAppends);
+        transport.setDropsAppendsTo(_ -> dropsAppends);
+    }
+
+    void dropAppendsTo(int peerId) {
+        transport.setDropsAppendsTo(targetId -> targetId == peerId);
     }
 
     void acceptChannel(Channel channel) {

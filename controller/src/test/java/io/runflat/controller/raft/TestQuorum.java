@@ -28,7 +28,7 @@ import org.apache.ratis.util.FileUtils;
 
 /** Members on real Ratis, disks and sockets in one process. Closing it checks that no term had two leaders. */
 final class TestQuorum implements AutoCloseable {
-    private static final long TIMEOUT_SECONDS = 60;
+    static final long TIMEOUT_SECONDS = 60;
 
     /** So short that the scrub overlaps the elections, truncations and purges of every test. */
     private static final long SCRUB_INTERVAL_MS = 300;
@@ -67,7 +67,11 @@ final class TestQuorum implements AutoCloseable {
     }
 
     static void waitUntil(String description, BooleanSupplier condition) {
-        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
+        waitUntil(description, TIMEOUT_SECONDS, condition);
+    }
+
+    static void waitUntil(String description, long timeoutSeconds, BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
         while (!condition.getAsBoolean()) {
             assertThat(deadlineNanos - System.nanoTime())
                     .as("Timeout: %s", description)
