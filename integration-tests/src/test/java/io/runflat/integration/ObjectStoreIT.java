@@ -46,7 +46,7 @@ class ObjectStoreIT {
         }
     }
 
-    private static void checkContract(BlockingObjectStore blockingStore) {
+    private static void checkContract(BlockingObjectStore blockingStore) throws IOException {
         try (PooledObjectStore store = new PooledObjectStore(blockingStore)) {
             byte[] bytes = new byte[5 << 20];
             new SplittableRandom(1).nextBytes(bytes);
@@ -78,6 +78,11 @@ class ObjectStoreIT {
                             .filter(key -> key.startsWith("topic/1/"))
                             .skip(1)
                             .toList());
+            assertThat(blockingStore.listChildren("")).containsExactly("topic", "topic-other");
+            assertThat(blockingStore.listChildren("topic/"))
+                    .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 12).mapToObj(Integer::toString).toList());
+            assertThat(blockingStore.listChildren("topic-other/")).isEmpty();
+            assertThat(blockingStore.listChildren("missing/")).isEmpty();
             List<String> deletedKeys = new ArrayList<>();
             for (List<String> page = store.listKeys("topic/", "topic/").join();
                     !page.isEmpty();

@@ -12,6 +12,9 @@ public interface BlockingObjectStore extends AutoCloseable {
 
     List<String> listKeys(String prefix, String startAfterKey) throws ObjectStoreException;
 
+    /** Returns the distinct path elements between {@code prefix} and the next slash. Some may have no object left. */
+    List<String> listChildren(String prefix) throws ObjectStoreException;
+
     void deleteObjects(List<String> keys) throws ObjectStoreException;
 
     @Override

@@ -116,6 +116,21 @@ public final class DirectoryObjectStore implements BlockingObjectStore {
         }
     }
 
+    @Override
+    public List<String> listChildren(String prefix) throws ObjectStoreException {
+        try (Stream<Path> files = Files.list(root.resolve(prefix))) {
+            return files.filter(Files::isDirectory)
+                    .map(file -> String.valueOf(file.getFileName()))
+                    .filter(name -> !name.equals(UPLOAD_DIRECTORY_NAME))
+                    .sorted()
+                    .toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (IOException | UncheckedIOException e) {
+            throw convertFailure(e);
+        }
+    }
+
     /** Also removes the directories that become empty. An upload into one of them then fails, and is repeated. */
     @Override
     public void deleteObjects(List<String> keys) throws ObjectStoreException {

@@ -171,6 +171,21 @@ public final class S3ObjectStore implements BlockingObjectStore {
     }
 
     @Override
+    public List<String> listChildren(String prefix) throws ObjectStoreException {
+        String fullPrefix = location.prefix() + prefix;
+        ListObjectsV2Request request = ListObjectsV2Request.builder()
+                .bucket(location.bucket())
+                .prefix(fullPrefix)
+                .delimiter("/")
+                .build();
+        return sendRequest(s3 -> s3.listObjectsV2Paginator(request).commonPrefixes().stream()
+                .map(child -> child.prefix().substring(fullPrefix.length(), child.prefix().length() - 1))
+                .distinct()
+                .sorted()
+                .toList());
+    }
+
+    @Override
     public void deleteObjects(List<String> keys) throws ObjectStoreException {
         List<ObjectIdentifier> objects = keys.stream()
                 .map(key ->

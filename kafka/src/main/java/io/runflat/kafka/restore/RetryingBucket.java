@@ -29,6 +29,11 @@ record RetryingBucket(BucketReader bucket, Consumer<String> progress) implements
         return repeatRequest(() -> bucket.listKeys(prefix, startAfterKey));
     }
 
+    @Override
+    public List<String> listChildren(String prefix) throws ObjectStoreException {
+        return repeatRequest(() -> bucket.listChildren(prefix));
+    }
+
     private <T> T repeatRequest(Request<T> request) throws ObjectStoreException {
         long deadlineMs = Clock.SYSTEM.getMonotonicMs() + TIMEOUT_MS;
         while (true) {

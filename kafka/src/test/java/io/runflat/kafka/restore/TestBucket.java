@@ -99,6 +99,15 @@ final class TestBucket implements BucketReader {
     }
 
     @Override
+    public List<String> listChildren(String prefix) {
+        return objects.keySet().stream()
+                .filter(key -> key.startsWith(prefix) && key.indexOf('/', prefix.length()) >= 0)
+                .map(key -> key.substring(prefix.length(), key.indexOf('/', prefix.length())))
+                .distinct()
+                .toList();
+    }
+
+    @Override
     public List<String> listKeys(String prefix, String startAfterKey) {
         return objects.tailMap(startAfterKey, false).keySet().stream()
                 .filter(key -> key.startsWith(prefix))

@@ -36,6 +36,11 @@ public final class ReadOnlyStore implements BucketReader, AutoCloseable {
     }
 
     @Override
+    public List<String> listChildren(String prefix) throws ObjectStoreException {
+        return store.listChildren(prefix);
+    }
+
+    @Override
     public void close() {
         store.close();
     }

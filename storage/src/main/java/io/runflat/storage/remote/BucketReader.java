@@ -22,17 +22,6 @@ public interface BucketReader {
         return names;
     }
 
-    /** Returns the distinct path elements that follow {@code prefix}, with one request for each. */
-    default List<String> listChildren(String prefix) throws ObjectStoreException {
-        List<String> children = new ArrayList<>();
-        for (List<String> page = listKeys(prefix, prefix); !page.isEmpty(); ) {
-            String key = page.getFirst();
-            int endIndex = key.indexOf('/', prefix.length());
-            if (endIndex >= 0) {
-                children.add(key.substring(prefix.length(), endIndex));
-            }
-            page = listKeys(prefix, endIndex < 0 ? key : key.substring(0, endIndex) + (char) ('/' + 1));
-        }
-        return children;
-    }
+    /** Returns the distinct path elements between {@code prefix} and the next slash. Some may have no object left. */
+    List<String> listChildren(String prefix) throws ObjectStoreException;
 }
