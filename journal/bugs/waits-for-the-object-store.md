@@ -10,6 +10,8 @@ A tester (a model) found the first four on real processes.
 | An expired producer's next batch timed out | A log of up to 16 MiB is scanned for the predecessor, only to save two attempts | Clients that keep their timestamps skip that scan if it has evicted offsets, as in a larger log | Treating a store error as "not found", which stores duplicates |
 | Creating a tiered topic after a slow first start got `INVALID_CONFIG` | A broker delayed its start for the store's identity, but at most for 5 s or one attempt | The broker holds that request until the identity exists, the store rejects the settings, or the request times out. The delay is gone | A retriable error alone, which admin clients pass to the user |
 
+The fourth fix also skipped the scan with `LogAppendTime`, where the stored timestamps are not the client's. A tester's retry from a clock 30 minutes ahead was stored twice, so those logs are scanned again.
+
 ## What remains
 
 The fourth test had expected success at the first attempt, for a client that may change its timestamps. No broker can give that without a row or the evicted batch:

@@ -80,7 +80,8 @@ class ObjectStoreIT {
                             .toList());
             assertThat(blockingStore.listChildren("")).containsExactly("topic", "topic-other");
             assertThat(blockingStore.listChildren("topic/"))
-                    .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 12).mapToObj(Integer::toString).toList());
+                    .containsExactlyInAnyOrderElementsOf(
+                            IntStream.range(0, 12).mapToObj(Integer::toString).toList());
             assertThat(blockingStore.listChildren("topic-other/")).isEmpty();
             assertThat(blockingStore.listChildren("missing/")).isEmpty();
             List<String> deletedKeys = new ArrayList<>();

@@ -179,7 +179,8 @@ public final class S3ObjectStore implements BlockingObjectStore {
                 .delimiter("/")
                 .build();
         return sendRequest(s3 -> s3.listObjectsV2Paginator(request).commonPrefixes().stream()
-                .map(child -> child.prefix().substring(fullPrefix.length(), child.prefix().length() - 1))
+                .map(child -> child.prefix()
+                        .substring(fullPrefix.length(), child.prefix().length() - 1))
                 .distinct()
                 .sorted()
                 .toList());

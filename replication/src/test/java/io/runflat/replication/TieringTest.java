@@ -300,6 +300,24 @@ class TieringTest {
         assertThat(sendAttempts(createCurrentBatch())).contains(PartitionError.NONE);
     }
 
+    @Test
+    void retryOfAnExpiredProducerWhoseClockIsAheadIsStoredOnceWithLogAppendTime() {
+        first.clientsKeepTimestamps = true;
+        settings.put("message.timestamp.type", "LogAppendTime");
+        changeSetting("local.retention.ms", 1_000);
+        cluster.waitForResult(first.append(-1, 7, 0, 0));
+        ByteBuf batch = createCurrentBatch();
+        long timestampMs = first.process.getWallClockMs() + 1_800_000;
+        batch.setLong(BASE_TIMESTAMP_INDEX, timestampMs);
+        RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, timestampMs);
+        assertThat(cluster.waitForResult(first.appendBatch(batch.copy(), 1)).error)
+                .isEqualTo(PartitionError.NONE);
+        evictAndExpireProducers(2, Condition.HEALTHY);
+
+        assertThat(sendAttempts(batch)).endsWith(PartitionError.NONE);
+        assertThat(first.getLog().getEndOffset()).isEqualTo(UNCACHED_COUNT);
+    }
+
     /** A protocol limit: only the evicted records show whether such a batch is a retry. */
     @ParameterizedTest
     @CsvSource({"true, true", "true, false", "false, true", "false, false"})

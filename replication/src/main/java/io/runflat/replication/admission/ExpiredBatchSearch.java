@@ -20,8 +20,8 @@ import io.runflat.storage.ReadStatus;
  */
 final class ExpiredBatchSearch {
     /**
-     * A range of this size is scanned whatever its timestamps: for the predecessor, and for a retry with new
-     * timestamps. The former only saves two attempts, so it is no reason to wait for the object store.
+     * A range of this size is scanned whatever its timestamps: for the predecessor, and for a retry whose timestamps
+     * differ from the stored ones. The former only saves two attempts, so it is no reason to wait for the object store.
      */
     private static final long SMALL_RANGE_BYTES = 16 << 20;
 
@@ -71,7 +71,7 @@ final class ExpiredBatchSearch {
         // Every new producer starts at sequence 0.
         if (batch.identity.baseSequence() != 0
                 && log.getRanges().estimateBytes(log.getStartOffset(), endOffset) <= SMALL_RANGE_BYTES
-                && !(batch.profile.keepsTimestampsInRetries() && hasRemoteOffsets())) {
+                && (hasLogAppendTime || !batch.profile.keepsTimestampsInRetries() || !hasRemoteOffsets())) {
             return;
         }
         long timestampMs = Math.min(
