@@ -87,6 +87,8 @@ With 100 ms, four cases of `ImpairmentTest` still failed. [A rate that follows t
 
 ## What remains
 
+[Elections first](failover-at-scale.md) continues this work.
+
 - A shard still visits its own replicas once per second for retention and stalled commits, and when a broker changes its condition.
 - A new active controller copies its state and builds the index, and a snapshot is encoded on its loop.
 - A log consists of about 30 objects, and a chunk in memory takes about 500 bytes of heap. 2 KiB needs logs that are closed while idle.
