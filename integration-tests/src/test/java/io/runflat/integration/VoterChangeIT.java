@@ -140,8 +140,22 @@ class VoterChangeIT {
         LocalFiles.replaceFile(file, Files.readString(file).replace(readVoterSetting(nodeId), line));
     }
 
+    /** The first attempt names the address of another controller. */
     private void addController(int nodeId) throws IOException {
-        try (ExternalCommand addition = startAddition(startController(nodeId))) {
+        Path configFile = startController(nodeId);
+        int leaderPort = describeQuorum()
+                .nodes()
+                .get(describeQuorum().leaderId())
+                .endpoints()
+                .getFirst()
+                .port();
+        Path wrongFile = Files.writeString(
+                directory.resolve("wrong.properties"),
+                Files.readString(configFile).replaceAll("CONTROLLER://.*", "CONTROLLER://localhost:" + leaderPort));
+        try (ExternalCommand addition = startAddition(wrongFile)) {
+            assertThat(addition.expectExitCode(1).readErrors()).contains("was cancelled");
+        }
+        try (ExternalCommand addition = startAddition(configFile)) {
             assertThat(addition.expectExitCode(0).readOutput()).contains("Added controller " + nodeId);
         }
     }

@@ -4,6 +4,7 @@ import io.runflat.common.MalformedDataException;
 import io.runflat.control.log.CommittedMetadata;
 import io.runflat.control.log.LogSummary;
 import io.runflat.control.log.MetadataLog.Position;
+import io.runflat.metadata.MetadataRecord.VoterSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -65,6 +66,11 @@ final class MemberHistory {
                 consumer.accept(new Position(raftEntry.getTerm(), raftEntry.getIndex()), entry);
             }
         }
+    }
+
+    boolean hasAppliedRemoval(int nodeId) {
+        VoterSet voters = appliedSummary.voterSet();
+        return voters != null && voters.removedIds().contains(nodeId);
     }
 
     /** Returns the recovered or the applied prefix, whichever is later. */

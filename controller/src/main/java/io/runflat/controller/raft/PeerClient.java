@@ -31,7 +31,7 @@ final class PeerClient {
     private static final long BASE_TIMEOUT_MS = 2_000;
     private static final int MIN_BYTES_PER_MS = 1_000;
 
-    private record Route(int peerId, Lane lane) {}
+    private record Route(int peerId, Endpoint endpoint, Lane lane) {}
 
     private final QuorumConfig config;
     private final Transport transport;
@@ -114,9 +114,10 @@ final class PeerClient {
 
     private void sendOnLane(Request request, CompletableFuture<byte[]> result) {
         int peerId = request.targetNodeId();
-        RpcClient<Request, Response> client = connections.compute(
-                new Route(peerId, request.method().getLane()),
-                (_, existing) -> existing == null || existing.isClosed() ? connectToPeer(peerId) : existing);
+        RpcClient<Request, Response> client = getConnection(new Route(
+                peerId,
+                Objects.requireNonNull(findEndpoint(peerId)),
+                request.method().getLane()));
         client.sendRequest(request, BASE_TIMEOUT_MS + request.payload().length / MIN_BYTES_PER_MS, response -> {
             if (response.callId() != PeerProtocol.NO_CALL_ID) {
                 clusterVersionsByPeerId.put(peerId, client.getAcceptorClusterVersion());
@@ -130,13 +131,19 @@ final class PeerClient {
         });
     }
 
-    private RpcClient<Request, Response> connectToPeer(int peerId) {
-        return new RpcClient<>(
-                transport,
-                Objects.requireNonNull(findEndpoint(peerId)),
-                PeerProtocol.SERVICE_NAME,
-                loop,
-                PeerProtocol.PROTOCOL);
+    /** Closes the connections to a former address of the peer, at which another controller may listen. */
+    private RpcClient<Request, Response> getConnection(Route route) {
+        for (Route other : List.copyOf(connections.keySet())) {
+            if (other.peerId() == route.peerId() && !other.endpoint().equals(route.endpoint())) {
+                Objects.requireNonNull(connections.remove(other)).close();
+            }
+        }
+        return connections.compute(
+                route,
+                (_, existing) -> existing == null || existing.isClosed()
+                        ? new RpcClient<>(
+                                transport, route.endpoint(), PeerProtocol.SERVICE_NAME, loop, PeerProtocol.PROTOCOL)
+                        : existing);
     }
 
     private @Nullable Endpoint findEndpoint(int peerId) {

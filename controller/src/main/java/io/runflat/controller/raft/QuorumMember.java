@@ -259,6 +259,11 @@ final class QuorumMember {
                     }
                     throw new IOException("Ratis has shut down after an error; see the preceding log messages");
                 }
+                // A leader that has started from the joint configuration keeps replicating to a removed voter.
+                if (history.hasAppliedRemoval(config.nodeId())) {
+                    failures.reportExclusion();
+                    break;
+                }
                 long nowMs = clock.getMonotonicMs();
                 dispatcher.publishLeader(division.getInfo());
                 watchdog.checkDiskProgress(nowMs);

@@ -3,9 +3,13 @@ package io.runflat.controller.raft;
 import static io.runflat.controller.raft.TestQuorum.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.Endpoint;
+import io.runflat.metadata.MetadataRecord.VoterSet;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +54,28 @@ class QuorumVoterChangeTest {
 
             assertThat(restarted.findStableVoterIds()).isEqualTo(targetIds);
             assertThat(quorum.getMember(removedId).getFatalErrors()).isEmpty();
+        }
+    }
+
+    @Test
+    void memberExitsAfterItsAppliedRemovalAlthoughTheLeaderStillReplicatesToIt() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, ALL_IDS.size())) {
+            quorum.startAllMembers();
+            quorum.waitUntilIntact();
+            TestMember leader = quorum.commitEntries(1);
+            quorum.assertConvergence();
+            int removedId = quorum.getOtherIds(leader.getNodeId()).getFirst();
+            Map<Integer, Endpoint> stayingVoters = new TreeMap<>();
+            quorum.getOtherIds(removedId).forEach(id -> stayingVoters.put(id, new Endpoint("localhost", id)));
+
+            quorum.getRunningMembers()
+                    .forEach(member -> member.publishVoterSet(new VoterSet(stayingVoters, null, List.of(removedId))));
+
+            waitUntil(
+                    "the exit",
+                    () -> !quorum.getMember(removedId).getFatalErrors().isEmpty());
+            assertThat(quorum.getMember(removedId).getFatalErrors().getFirst())
+                    .hasStackTraceContaining("was removed from the voters");
         }
     }
 

@@ -5,8 +5,10 @@ import io.netty.channel.Channel;
 import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileSystem;
 import io.runflat.control.log.CommittedMetadata;
+import io.runflat.control.log.LogSummary;
 import io.runflat.control.log.MetadataLog;
 import io.runflat.control.log.MetadataLog.Position;
+import io.runflat.metadata.MetadataRecord.VoterSet;
 import io.runflat.storage.file.LocalFileSystem;
 import io.runflat.transport.netty.NettyEventLoop;
 import io.runflat.transport.netty.NettyTransport;
@@ -190,6 +192,22 @@ final class TestMember implements MetadataLog.Listener {
         entries = new CopyOnWriteArrayList<>(
                 new String(snapshot, StandardCharsets.US_ASCII).trim().lines().toList());
         publishSummary();
+    }
+
+    /** Acts as if the controller had applied a record with {@code voters}. */
+    void publishVoterSet(VoterSet voters) {
+        LogSummary empty = new CommittedMetadata().createSummary(position, 0, 0);
+        log.publishSummary(new LogSummary(
+                empty.formationId(),
+                position,
+                empty.version(),
+                empty.history(),
+                0,
+                0,
+                List.of(),
+                List.of(),
+                empty.formerBrokerIds(),
+                voters));
     }
 
     private void publishSummary() {
