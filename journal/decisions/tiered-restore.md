@@ -30,6 +30,15 @@ those of discarded histories, those below the log start, and aborted batches, wh
 The topics were first stored only when they differed from the exporter's last ones. With three exporters that sample different versions, a topic that is created and deleted
 can stay in the newest catalog forever. Equal topics are now stored again after 10 s, which also gives the report a meaningful time.
 
+## A tester's finds
+
+The tester was a model.
+
+| Symptom | Cause | Fix | Rejected |
+|---|---|---|---|
+| On SeaweedFS, the groups of offsets partitions 10, 20, 30 and 40 were not restored | The listing skipped child `1` with `start-after=10`, for which SeaweedFS also skips `10/` | A listing with a delimiter | Another artificial key, which depends on the store's order of directories |
+| The target deleted 11,858 of 25,000 restored records | The copy used lz4 for a zstd topic, under the original `retention.bytes` | The source's codec, no size limit during the copy, and then one that covers the measured batches | The codec alone: levels and batch sizes differ too |
+
 ## Checks
 
 `PartitionCopyTest` compares 200 random logs with damaged and overlapping objects against a model. `RemoteRestoreIT` destroys every node.

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RemoteRestoreIT {
     private static final TopicPartition ORDERS = new TopicPartition("orders", 0);
     private static final int DELETED_COUNT = 3;
+    private static final int LIMITED_COUNT = 200;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
@@ -93,10 +94,13 @@ class RemoteRestoreIT {
                 Admin admin = new JavaClients(target.getBootstrapServers()).createAdmin()) {
             JavaClients clients = new JavaClients(target.getBootstrapServers());
             assertThat(runRestore(target, 3).readOutput())
-                    .contains("Restored 3 topics, " + expected.size() + " records and the offsets of 1 groups")
+                    .contains("Restored 4 topics, " + (expected.size() + LIMITED_COUNT) + " records and the offsets of 1 groups")
                     .contains("pending-0 offsets 0 to 4: they were not uploaded")
                     .contains("topic local: it was not tiered")
+                    .containsPattern("retention.bytes=100000 of topic limited: it is now 4\\d{5},")
                     .doesNotContain("orders");
+            assertThat(clients.readTopic("limited")).hasSize(LIMITED_COUNT);
+            assertThat(describeTopic(admin, "limited").get("retention.bytes").value()).matches("4\\d{5}");
 
             List<ConsumerRecord<String, String>> restored = clients.readTopic("orders");
             assertThat(restored.stream().map(Content::new))
@@ -107,15 +111,14 @@ class RemoteRestoreIT {
                     .isEqualTo(Map.of(
                             ORDERS, new OffsetAndMetadata(restored.get(25).offset(), "position-note")));
             assertThat(position).isNotEqualTo(25);
-            assertThat(admin.listTopics().names().get()).containsExactlyInAnyOrder("orders", "pending", "local");
+            assertThat(admin.listTopics().names().get()).containsExactlyInAnyOrder("orders", "pending", "local", "limited");
             assertThat(admin.describeTopics(List.of("local"))
                             .allTopicNames()
                             .get()
                             .get("local")
                             .partitions())
                     .hasSize(4);
-            ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, "orders");
-            Config config = admin.describeConfigs(List.of(resource)).all().get().get(resource);
+            Config config = describeTopic(admin, "orders");
             assertThat(Stream.of("message.timestamp.type", "remote.storage.enable", "max.message.bytes")
                             .map(name -> config.get(name).value()))
                     .containsExactly("LogAppendTime", "true", "1048588");
@@ -136,6 +139,7 @@ class RemoteRestoreIT {
         clients.createTopic(new NewTopic("pending", 1, (short) 3).configs(Map.of("remote.storage.enable", "true")));
         clients.createTopic(new NewTopic("deleted", 1, (short) 3).configs(TOPIC_SETTINGS));
         clients.createTopic(new NewTopic("local", 4, (short) 3));
+        writeLimitedTopic(clients);
         clients.produceValues("pending", JavaClients.createValues(5), Map.of());
         clients.produceValues("deleted", List.of("value"), Map.of());
         try (KafkaProducer<String, String> producer =
@@ -158,20 +162,44 @@ class RemoteRestoreIT {
             }
         }
         // Nine transactions of ten records and a control batch.
-        waitUntil(
-                "orders is uploaded",
-                () -> admin.listOffsets(Map.of(ORDERS, OffsetSpec.latestTiered()))
-                                .partitionResult(ORDERS)
-                                .toCompletionStage()
-                                .toCompletableFuture()
-                                .join()
-                                .offset()
-                        == 98);
+        waitForUpload(admin, ORDERS, 98);
+        waitForUpload(admin, new TopicPartition("limited", 0), LIMITED_COUNT - 1);
         List<ConsumerRecord<String, String>> records = clients.readTopic("orders").stream()
                 .filter(record -> record.offset() >= DELETED_COUNT && !"aborted".equals(record.value()))
                 .toList();
         assertThat(records).hasSize(60 - DELETED_COUNT);
         return records;
+    }
+
+    /** One batch of 400 kB, which is within {@code retention.bytes} for the source because retention deletes whole objects. */
+    private static void writeLimitedTopic(JavaClients clients) throws Exception {
+        Map<String, String> settings = new HashMap<>(TOPIC_SETTINGS);
+        settings.put("retention.bytes", "100000");
+        clients.createTopic(new NewTopic("limited", 1, (short) 3).configs(settings));
+        try (KafkaProducer<String, String> producer =
+                clients.createProducer(Map.of("batch.size", "1000000", "linger.ms", "10000"))) {
+            for (int index = 0; index < LIMITED_COUNT; index++) {
+                var _ = producer.send(new ProducerRecord<>("limited", "x".repeat(2_000)));
+            }
+            producer.flush();
+        }
+    }
+
+    private static void waitForUpload(Admin admin, TopicPartition partition, long lastOffset) {
+        waitUntil(
+                partition + " is uploaded",
+                () -> admin.listOffsets(Map.of(partition, OffsetSpec.latestTiered()))
+                                .partitionResult(partition)
+                                .toCompletionStage()
+                                .toCompletableFuture()
+                                .join()
+                                .offset()
+                        == lastOffset);
+    }
+
+    private static Config describeTopic(Admin admin, String name) throws Exception {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
+        return admin.describeConfigs(List.of(resource)).all().get().get(resource);
     }
 
     private LocalCluster startCluster(String name) throws IOException {

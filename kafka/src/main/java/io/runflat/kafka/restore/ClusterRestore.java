@@ -118,7 +118,7 @@ public final class ClusterRestore {
                                 count,
                                 results.size()));
             }
-            target.restoreSettings(topics);
+            target.restoreSettings(topics, problems::add);
             return results.stream().map(Future::resultNow).toList();
         } catch (IOException e) {
             throw new IOException(

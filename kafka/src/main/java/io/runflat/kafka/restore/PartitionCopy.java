@@ -1,5 +1,6 @@
 package io.runflat.kafka.restore;
 
+import org.apache.kafka.common.record.internal.CompressionType;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
@@ -33,7 +34,7 @@ final class PartitionCopy {
     static final int MAX_RECORD_BYTES = 100 << 20;
 
     interface RecordSink {
-        void acceptRecord(Record record, long newOffset) throws IOException;
+        void acceptRecord(Record record, CompressionType sourceCodec, long newOffset) throws IOException;
     }
 
     private final TopicPartition partition;
@@ -153,7 +154,7 @@ final class PartitionCopy {
                 while (!pendingPositions.isEmpty() && pendingPositions.first() <= record.offset()) {
                     newOffsetsByPosition.put(pendingPositions.removeFirst(), recordCount);
                 }
-                sink.acceptRecord(record, recordCount++);
+                sink.acceptRecord(record, decoded.compressionType(), recordCount++);
             }
         }
     }

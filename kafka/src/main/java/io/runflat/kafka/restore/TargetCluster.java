@@ -1,5 +1,7 @@
 package io.runflat.kafka.restore;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import io.runflat.kafka.restore.RestoreReport.RestoredPartition;
 import io.runflat.metadata.TopicSetting;
 import io.runflat.replication.catalog.TopicCatalog;
@@ -36,45 +38,23 @@ import org.jspecify.annotations.Nullable;
 /** The running cluster that a restore writes to, through Kafka's clients. Thread-safe. */
 final class TargetCluster implements AutoCloseable {
     private static final int TOPICS_PER_REQUEST = 500;
-    private static final int DELIVERY_TIMEOUT_MS = 600_000;
+    private static final String RETENTION_BYTES = TopicSetting.RETENTION_BYTES.getName();
 
-    /** During the copy, a topic keeps the original timestamps and accepts the producer's own batches. */
+    /** During the copy, a topic keeps the original timestamps, and accepts and retains the producer's own batches. */
     private static final Map<String, String> COPY_SETTINGS = Map.of(
             TopicSetting.MESSAGE_TIMESTAMP_TYPE.getName(), "CreateTime",
             TopicSetting.MESSAGE_TIMESTAMP_BEFORE_MAX_MS.getName(), Long.toString(Long.MAX_VALUE),
             TopicSetting.MESSAGE_TIMESTAMP_AFTER_MAX_MS.getName(), Long.toString(Long.MAX_VALUE),
-            TopicSetting.MAX_MESSAGE_BYTES.getName(), Integer.toString(64 << 20));
+            TopicSetting.MAX_MESSAGE_BYTES.getName(), Integer.toString(64 << 20),
+ RETENTION_BYTES, "-1");
 
     private final Admin admin;
-    private final KafkaProducer<byte[], byte[]> producer;
-
-    /** The first failed send. Later records would have other offsets than the translated ones. */
-    private final AtomicReference<@Nullable String> sendFailure = new AtomicReference<>();
+    private final Map<String, String> clientSettings;
+    private final Map<String, Long> maxPartitionBytesByTopic = new ConcurrentHashMap<>();
 
     TargetCluster(Map<String, String> clientSettings) {
-        Map<String, Object> settings = new HashMap<>(clientSettings);
-        admin = Admin.create(settings);
-        settings.remove(ProducerConfig.TRANSACTIONAL_ID_CONFIG);
-        settings.putAll(Map.of(
-                ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG,
-                true,
-                ProducerConfig.ACKS_CONFIG,
-                "all",
-                ProducerConfig.COMPRESSION_TYPE_CONFIG,
-                "lz4",
-                ProducerConfig.BATCH_SIZE_CONFIG,
-                256 << 10,
-                ProducerConfig.LINGER_MS_CONFIG,
-                10,
-                ProducerConfig.MAX_REQUEST_SIZE_CONFIG,
-                PartitionCopy.MAX_RECORD_BYTES + (1 << 20),
-                ProducerConfig.BUFFER_MEMORY_CONFIG,
-                PartitionCopy.MAX_RECORD_BYTES + (1L << 20),
-                ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG,
-                DELIVERY_TIMEOUT_MS,
-                ProducerConfig.MAX_BLOCK_MS_CONFIG,
-                DELIVERY_TIMEOUT_MS));
-        producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+        this.clientSettings = clientSettings;
+        admin = Admin.create(new HashMap<String, Object>(clientSettings));
     }
 
     /** Fails if a topic exists, so that a restore never adds to other records. */
@@ -100,16 +80,17 @@ final class TargetCluster implements AutoCloseable {
         return new NewTopic(topic.name(), topic.partitionCount(), (short) topic.replicationFactor()).configs(settings);
     }
 
-    void restoreSettings(List<TopicCatalog.Topic> topics) throws IOException, InterruptedException {
+    void restoreSettings(List<TopicCatalog.Topic> topics, Consumer<String> problems) throws IOException, InterruptedException {
         for (List<TopicCatalog.Topic> part : splitTopics(topics)) {
             Map<ConfigResource, Collection<AlterConfigOp>> changes = new HashMap<>();
             for (TopicCatalog.Topic topic : part) {
+                Map<String, String> settings = computeFinalSettings(topic, problems);
                 changes.put(
                         new ConfigResource(ConfigResource.Type.TOPIC, topic.name()),
                         COPY_SETTINGS.keySet().stream()
                                 .map(name -> new AlterConfigOp(
-                                        new ConfigEntry(name, topic.settings().get(name)),
-                                        topic.settings().containsKey(name)
+                                        new ConfigEntry(name, settings.get(name)),
+                                        settings.containsKey(name)
                                                 ? AlterConfigOp.OpType.SET
                                                 : AlterConfigOp.OpType.DELETE))
                                 .toList());
@@ -118,51 +99,29 @@ final class TargetCluster implements AutoCloseable {
         }
     }
 
+    /** The new batches can be larger than the source's, and {@code retention.bytes} must delete none of them. */
+    private Map<String, String> computeFinalSettings(TopicCatalog.Topic topic, Consumer<String> problems) {
+        Map<String, String> settings = new HashMap<>(topic.settings());
+        long retentionBytes = Long.parseLong(settings.getOrDefault(RETENTION_BYTES, "-1").strip());
+        long partitionBytes = maxPartitionBytesByTopic.getOrDefault(topic.name(), 0L);
+        if (retentionBytes >= 0 && partitionBytes > retentionBytes) {
+            settings.put(RETENTION_BYTES, Long.toString(partitionBytes));
+            problems.accept("The setting %s=%d of topic %s: it is now %d, the size of its largest restored partition"
+                    .formatted(RETENTION_BYTES, retentionBytes, topic.name(), partitionBytes));
+        }
+        return settings;
+    }
+
     private static List<List<TopicCatalog.Topic>> splitTopics(List<TopicCatalog.Topic> topics) {
         return topics.stream().gather(Gatherers.windowFixed(TOPICS_PER_REQUEST)).toList();
     }
 
     /** Returns once each record is acknowledged at the offset that {@code copy} expects. */
-    RestoredPartition writePartition(PartitionCopy copy) throws IOException, InterruptedException {
-        TopicPartition partition = copy.getPartition();
-        Semaphore completions = new Semaphore(0);
-        long[] openCount = {0};
-        RestoredPartition result = copy.copyRecords((record, newOffset) -> {
-            checkSends();
-            openCount[0] += 1 - completions.drainPermits();
-            sendRecord(partition, record, newOffset, completions);
-        });
-        completions.acquire(Math.toIntExact(openCount[0]));
-        checkSends();
-        return result;
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored")
-    private void sendRecord(TopicPartition partition, Record record, long newOffset, Semaphore completions) {
-        var message = new ProducerRecord<byte[], byte[]>(
-                partition.topic(),
-                partition.partition(),
-                record.timestamp() < 0 ? null : record.timestamp(),
-                Utils.toNullableArray(record.key()),
-                Utils.toNullableArray(record.value()),
-                Arrays.<Header>asList(record.headers()));
-        producer.send(message, (metadata, failure) -> {
-            if (failure != null) {
-                sendFailure.compareAndSet(null, "Cannot write to " + partition + ": " + failure.getMessage());
-            } else if (metadata.hasOffset() && metadata.offset() != newOffset) {
-                sendFailure.compareAndSet(
-                        null,
-                        "Another client has written to %s: a record got offset %d instead of %d"
-                                .formatted(partition, metadata.offset(), newOffset));
-            }
-            completions.release();
-        });
-    }
-
-    private void checkSends() throws IOException {
-        String failure = sendFailure.get();
-        if (failure != null) {
-            throw new IOException(failure);
+    RestoredPartition writePartition(PartitionCopy copy) throws IOException {
+        try (PartitionWriter writer = new PartitionWriter(copy.getPartition(), clientSettings)) {
+            RestoredPartition result = copy.copyRecords(writer);
+            maxPartitionBytesByTopic.merge(result.topic(), writer.finishSends(), Math::max);
+            return result;
         }
     }
 
@@ -181,7 +140,6 @@ final class TargetCluster implements AutoCloseable {
 
     @Override
     public void close() {
-        producer.close(Duration.ZERO);
         admin.close(Duration.ZERO);
     }
 }

@@ -241,7 +241,7 @@ class PartitionCopyTest {
         PartitionCopy copy = source.planCopies(source.selectTopics(Set.of())).get(PARTITION_ID);
         offsets.forEach(copy::addGroupOffset);
         values.clear();
-        copy.copyRecords((record, newOffset) -> {
+        copy.copyRecords((record, _, newOffset) -> {
             assertThat(newOffset).isEqualTo(values.size());
             values.add(record.value().getLong());
         });
