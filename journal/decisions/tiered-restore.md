@@ -38,6 +38,8 @@ The tester was a model.
 |---|---|---|---|
 | On SeaweedFS, the groups of offsets partitions 10, 20, 30 and 40 were not restored | The listing skipped child `1` with `start-after=10`, for which SeaweedFS also skips `10/` | A listing with a delimiter | Another artificial key, which depends on the store's order of directories |
 | The target deleted 11,858 of 25,000 restored records | The copy used lz4 for a zstd topic, under the original `retention.bytes` | The source's codec, no size limit during the copy, and then one that covers the measured batches | The codec alone: levels and batch sizes differ too |
+| After all brokers restarted with empty disks, 500 records without an upload were not listed | Their catalogs were replaced with a high watermark of 0 | A broker loads its last catalog, and keeps each entry until its replica has passed it | A catalog per disk, which misses an old snapshot. The maximum of each field, which mixes the histories of a forced election |
+| A coordinator without access to the store left a commit that was 40 s out of date, unlisted | Only the topics had a time | Each broker's catalog has the time at which it last exported each partition that it leads. That costs one PUT per broker every 10 s | A time in each group catalog, which needs 50 |
 
 ## Checks
 

@@ -4,6 +4,7 @@ import static io.runflat.integration.TieredCluster.TOPIC_SETTINGS;
 import static io.runflat.integration.TieredCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.TopicId;
 import io.runflat.local.cluster.ClusterOptions;
 import io.runflat.local.cluster.LocalCluster;
 import io.runflat.local.cluster.Node;
@@ -30,6 +31,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -80,6 +82,19 @@ class RemoteRestoreIT {
                             "replicas",
                             bytes -> ReplicaCatalog.CODEC.decode(bytes).replicas().stream()
                                     .anyMatch(replica -> replica.highWatermark().offset() == 5)));
+            Uuid ordersId = admin.describeTopics(List.of("orders"))
+                    .allTopicNames()
+                    .get()
+                    .get("orders")
+                    .topicId();
+            TopicId topicId = new TopicId(ordersId.getMostSignificantBits(), ordersId.getLeastSignificantBits());
+            waitUntil(
+                    "the leader of orders has exported it",
+                    () -> hasCatalogObject(
+                            "replicas",
+                            bytes -> ReplicaCatalog.CODEC.decode(bytes).leaderships().stream()
+                                    .anyMatch(entry ->
+                                            entry.partitionId().topicId().equals(topicId))));
             admin.deleteTopics(List.of("deleted")).all().get();
             admin.deleteRecords(Map.of(ORDERS, RecordsToDelete.beforeOffset(DELETED_COUNT)))
                     .all()
@@ -94,13 +109,15 @@ class RemoteRestoreIT {
                 Admin admin = new JavaClients(target.getBootstrapServers()).createAdmin()) {
             JavaClients clients = new JavaClients(target.getBootstrapServers());
             assertThat(runRestore(target, 3).readOutput())
-                    .contains("Restored 4 topics, " + (expected.size() + LIMITED_COUNT) + " records and the offsets of 1 groups")
+                    .contains("Restored 4 topics, " + (expected.size() + LIMITED_COUNT)
+                            + " records and the offsets of 1 groups")
                     .contains("pending-0 offsets 0 to 4: they were not uploaded")
                     .contains("topic local: it was not tiered")
                     .containsPattern("retention.bytes=100000 of topic limited: it is now 4\\d{5},")
                     .doesNotContain("orders");
             assertThat(clients.readTopic("limited")).hasSize(LIMITED_COUNT);
-            assertThat(describeTopic(admin, "limited").get("retention.bytes").value()).matches("4\\d{5}");
+            assertThat(describeTopic(admin, "limited").get("retention.bytes").value())
+                    .matches("4\\d{5}");
 
             List<ConsumerRecord<String, String>> restored = clients.readTopic("orders");
             assertThat(restored.stream().map(Content::new))
@@ -111,7 +128,8 @@ class RemoteRestoreIT {
                     .isEqualTo(Map.of(
                             ORDERS, new OffsetAndMetadata(restored.get(25).offset(), "position-note")));
             assertThat(position).isNotEqualTo(25);
-            assertThat(admin.listTopics().names().get()).containsExactlyInAnyOrder("orders", "pending", "local", "limited");
+            assertThat(admin.listTopics().names().get())
+                    .containsExactlyInAnyOrder("orders", "pending", "local", "limited");
             assertThat(admin.describeTopics(List.of("local"))
                             .allTopicNames()
                             .get()
@@ -171,7 +189,10 @@ class RemoteRestoreIT {
         return records;
     }
 
-    /** One batch of 400 kB, which is within {@code retention.bytes} for the source because retention deletes whole objects. */
+    /**
+     * One batch of 400 kB, which is within {@code retention.bytes} for the source because retention deletes whole
+     * objects.
+     */
     private static void writeLimitedTopic(JavaClients clients) throws Exception {
         Map<String, String> settings = new HashMap<>(TOPIC_SETTINGS);
         settings.put("retention.bytes", "100000");

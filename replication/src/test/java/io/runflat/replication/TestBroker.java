@@ -20,6 +20,7 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.Impairment;
 import io.runflat.metadata.LoadReport;
+import io.runflat.replication.catalog.CatalogExporter;
 import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.replication.load.LoadReporter;
 import io.runflat.replication.shard.ReplicaManager;
@@ -202,6 +203,12 @@ final class TestBroker {
         remote.getClient().setCluster("cluster", 1, 1L);
         scheduler.runUntilComplete(remote.getClient().putMarker(StoreClient.formatIdentityKey(1)));
         manager.setRemoteStores(remote::createShard);
+    }
+
+    /** Lasts until the next crash. The broker coordinates no group. */
+    void startCatalogExporter() {
+        SimulatedEventLoop loop = process.createLoop("catalog");
+        loop.execute(new CatalogExporter(id, remote, loop, manager, (_, callback) -> callback.accept(null))::start);
     }
 
     long getDamagedObjectCount() {

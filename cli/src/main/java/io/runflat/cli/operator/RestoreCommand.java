@@ -100,8 +100,8 @@ final class RestoreCommand extends OperatorCommand {
             Stream.concat(report.missingRanges().stream().map(Object::toString), report.problems().stream())
                     .forEach(line -> output.println("  " + line.replaceAll("\\p{Cc}", "?")));
         }
-        output.println("The topics are those of " + report.catalogTime()
-                + ". Records and commits from about 10 s before then on can be missing without being listed.");
+        output.println("The topics are those of " + report.catalogTime() + ". Records and commits from after "
+                + report.completeTime() + " can be missing without being listed.");
         output.println("ACLs, quotas, credentials, dynamic broker settings and producer state are never restored.");
     }
 }

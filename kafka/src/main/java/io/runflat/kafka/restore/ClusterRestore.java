@@ -84,6 +84,7 @@ public final class ClusterRestore {
             return new RestoreReport(
                     source.getName(),
                     source.getCatalogTime().toString(),
+                    source.getCompleteTime().toString(),
                     topics.stream().map(TopicCatalog.Topic::name).toList(),
                     partitions,
                     groupCount,

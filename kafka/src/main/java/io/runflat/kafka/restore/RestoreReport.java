@@ -6,11 +6,13 @@ import java.util.List;
  * The outcome of a restore. All offsets are those of the source cluster.
  *
  * @param catalogTime when the source cluster last stored its topics
+ * @param completeTime records and commits from before it are restored or listed
  * @param problems what was not restored, other than {@code missingRanges}
  */
 public record RestoreReport(
         String source,
         String catalogTime,
+        String completeTime,
         List<String> topics,
         List<RestoredPartition> partitions,
         int groupCount,

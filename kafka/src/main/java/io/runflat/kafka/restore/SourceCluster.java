@@ -39,6 +39,7 @@ final class SourceCluster {
     private final String prefix;
     private final TopicCatalog catalog;
     private final Consumer<String> problems;
+    private final ExportTimes exportTimes;
 
     private SourceCluster(BucketReader bucket, String name, TopicCatalog catalog, Consumer<String> problems) {
         this.bucket = bucket;
@@ -46,6 +47,7 @@ final class SourceCluster {
         this.prefix = name + "/";
         this.catalog = catalog;
         this.problems = problems;
+        this.exportTimes = new ExportTimes(catalog.timeMs());
     }
 
     /**
@@ -124,6 +126,11 @@ final class SourceCluster {
         return Instant.ofEpochMilli(catalog.timeMs());
     }
 
+    /** Call after {@link #planCopies} and {@link #readGroups}. */
+    Instant getCompleteTime() {
+        return exportTimes.getCompleteTime();
+    }
+
     /** Returns the topics with {@code names}, or all if that is empty. Omits those that have a tombstone. */
     List<TopicCatalog.Topic> selectTopics(Set<String> names) throws IOException {
         Set<String> deletedIds = new HashSet<>(bucket.listNames(prefix + StoreClient.TOMBSTONE_PREFIX));
@@ -170,6 +177,7 @@ final class SourceCluster {
                 problems.accept("The records of topic " + topic.name() + ": it was not tiered, and is now empty");
                 continue;
             }
+            exportTimes.reportOutdatedPartitions(topic, _ -> true, "Any further records", problems);
             Map<Integer, List<ObjectKey>> keys = listObjects(topic);
             for (int index = 0; index < topic.tieredPartitions().size(); index++) {
                 PartitionId id = new PartitionId(topic.id(), index);
@@ -211,7 +219,11 @@ final class SourceCluster {
                     ReplicaCatalog.PREFIX + brokerId,
                     ReplicaCatalog.CODEC,
                     "The log starts and ends of broker " + brokerId);
-            for (ReplicaCatalog.Replica replica : part == null ? List.<ReplicaCatalog.Replica>of() : part.replicas()) {
+            if (part == null) {
+                continue;
+            }
+            part.leaderships().forEach(exportTimes::addLeadership);
+            for (ReplicaCatalog.Replica replica : part.replicas()) {
                 replicas.computeIfAbsent(replica.partitionId(), _ -> new ArrayList<>())
                         .add(replica);
             }
@@ -219,15 +231,19 @@ final class SourceCluster {
         return replicas;
     }
 
+    /** Call after {@link #planCopies}. */
     List<GroupCatalog.Group> readGroups() throws IOException {
-        int partitionCount = catalog.topics().stream()
+        TopicCatalog.Topic offsetsTopic = catalog.topics().stream()
                 .filter(topic -> topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME))
-                .mapToInt(TopicCatalog.Topic::partitionCount)
-                .sum();
+                .findAny()
+                .orElse(null);
+        if (offsetsTopic == null) {
+            return List.of();
+        }
         List<GroupCatalog.Group> groups = new ArrayList<>();
         List<Integer> missingIndexes = new ArrayList<>();
         Set<String> storedIndexes = Set.copyOf(bucket.listChildren(prefix + GroupCatalog.PREFIX));
-        for (int index = 0; index < partitionCount; index++) {
+        for (int index = 0; index < offsetsTopic.partitionCount(); index++) {
             if (!storedIndexes.contains(Integer.toString(index))) {
                 missingIndexes.add(index);
                 continue;
@@ -242,6 +258,8 @@ final class SourceCluster {
             problems.accept("The groups of " + TopicInfo.OFFSETS_TOPIC_NAME + " partitions " + missingIndexes
                     + ": they have no object");
         }
+        exportTimes.reportOutdatedPartitions(
+                offsetsTopic, index -> !missingIndexes.contains(index), "Any later commits by the groups", problems);
         return groups;
     }
 

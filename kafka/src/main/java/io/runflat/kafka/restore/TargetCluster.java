@@ -1,22 +1,19 @@
 package io.runflat.kafka.restore;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import io.runflat.kafka.restore.RestoreReport.RestoredPartition;
 import io.runflat.metadata.TopicSetting;
 import io.runflat.replication.catalog.TopicCatalog;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -24,16 +21,8 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerConfig;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.apache.kafka.common.utils.Utils;
-import org.jspecify.annotations.Nullable;
 
 /** The running cluster that a restore writes to, through Kafka's clients. Thread-safe. */
 final class TargetCluster implements AutoCloseable {
@@ -42,11 +31,16 @@ final class TargetCluster implements AutoCloseable {
 
     /** During the copy, a topic keeps the original timestamps, and accepts and retains the producer's own batches. */
     private static final Map<String, String> COPY_SETTINGS = Map.of(
-            TopicSetting.MESSAGE_TIMESTAMP_TYPE.getName(), "CreateTime",
-            TopicSetting.MESSAGE_TIMESTAMP_BEFORE_MAX_MS.getName(), Long.toString(Long.MAX_VALUE),
-            TopicSetting.MESSAGE_TIMESTAMP_AFTER_MAX_MS.getName(), Long.toString(Long.MAX_VALUE),
-            TopicSetting.MAX_MESSAGE_BYTES.getName(), Integer.toString(64 << 20),
- RETENTION_BYTES, "-1");
+            TopicSetting.MESSAGE_TIMESTAMP_TYPE.getName(),
+            "CreateTime",
+            TopicSetting.MESSAGE_TIMESTAMP_BEFORE_MAX_MS.getName(),
+            Long.toString(Long.MAX_VALUE),
+            TopicSetting.MESSAGE_TIMESTAMP_AFTER_MAX_MS.getName(),
+            Long.toString(Long.MAX_VALUE),
+            TopicSetting.MAX_MESSAGE_BYTES.getName(),
+            Integer.toString(64 << 20),
+            RETENTION_BYTES,
+            "-1");
 
     private final Admin admin;
     private final Map<String, String> clientSettings;
@@ -80,7 +74,8 @@ final class TargetCluster implements AutoCloseable {
         return new NewTopic(topic.name(), topic.partitionCount(), (short) topic.replicationFactor()).configs(settings);
     }
 
-    void restoreSettings(List<TopicCatalog.Topic> topics, Consumer<String> problems) throws IOException, InterruptedException {
+    void restoreSettings(List<TopicCatalog.Topic> topics, Consumer<String> problems)
+            throws IOException, InterruptedException {
         for (List<TopicCatalog.Topic> part : splitTopics(topics)) {
             Map<ConfigResource, Collection<AlterConfigOp>> changes = new HashMap<>();
             for (TopicCatalog.Topic topic : part) {
@@ -102,7 +97,8 @@ final class TargetCluster implements AutoCloseable {
     /** The new batches can be larger than the source's, and {@code retention.bytes} must delete none of them. */
     private Map<String, String> computeFinalSettings(TopicCatalog.Topic topic, Consumer<String> problems) {
         Map<String, String> settings = new HashMap<>(topic.settings());
-        long retentionBytes = Long.parseLong(settings.getOrDefault(RETENTION_BYTES, "-1").strip());
+        long retentionBytes =
+                Long.parseLong(settings.getOrDefault(RETENTION_BYTES, "-1").strip());
         long partitionBytes = maxPartitionBytesByTopic.getOrDefault(topic.name(), 0L);
         if (retentionBytes >= 0 && partitionBytes > retentionBytes) {
             settings.put(RETENTION_BYTES, Long.toString(partitionBytes));

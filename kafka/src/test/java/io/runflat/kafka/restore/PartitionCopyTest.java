@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.ControlBatches;
 import io.runflat.common.LogPosition;
+import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
 import io.runflat.kafka.restore.RestoreReport.MissingRange;
@@ -220,6 +221,39 @@ class PartitionCopyTest {
     }
 
     @Test
+    void reportsThePartitionsWhoseLeadersStoppedExportingBeforeTheOthers() throws IOException {
+        var partition = new TopicCatalog.Partition(0, deleted);
+        var tiered =
+                new TopicCatalog.Topic(PARTITION_ID.topicId(), "topic", 2, 3, Map.of(), List.of(partition, partition));
+        var offsets = new TopicCatalog.Topic(new TopicId(9, 9), "__consumer_offsets", 2, 3, Map.of(), List.of());
+        bucket.storeVersion(
+                TopicCatalog.PREFIX, 1, TopicCatalog.CODEC.encode(new TopicCatalog(0, List.of(tiered, offsets))));
+        for (int index = 0; index < 2; index++) {
+            bucket.storeVersion(
+                    GroupCatalog.PREFIX + index + "/", 1, GroupCatalog.CODEC.encode(new GroupCatalog(List.of())));
+        }
+        storeLeaderships(
+                1,
+                new ReplicaCatalog.Leadership(new PartitionId(offsets.id(), 0), 10_000),
+                new ReplicaCatalog.Leadership(new PartitionId(offsets.id(), 1), 10_000));
+        storeLeaderships(
+                2,
+                new ReplicaCatalog.Leadership(PARTITION_ID, 50_000),
+                new ReplicaCatalog.Leadership(new PartitionId(offsets.id(), 0), 41_000));
+
+        SourceCluster source = SourceCluster.openCluster(bucket, null, problems::add);
+        source.planCopies(source.selectTopics(Set.of()));
+        source.readGroups();
+
+        assertThat(problems)
+                .containsExactly(
+                        "Any further records of topic partitions [1]: the catalog has no export by their leaders",
+                        "Any later commits by the groups of __consumer_offsets partitions [1]: their leaders' exports"
+                                + " end at 1970-01-01T00:00:10Z");
+        assertThat(source.getCompleteTime().toEpochMilli()).isEqualTo(41_000);
+    }
+
+    @Test
     void lateRequestsNeverBringBackAnEarlierVersion() throws IOException {
         for (int version = 0; version < 100; version++) {
             bucket.store.setCondition(SimulatedObjectStore.Condition.FLAKY);
@@ -237,6 +271,7 @@ class PartitionCopyTest {
 
     private PartitionCopy copyPartition(List<GroupCatalog.Offset> offsets) throws IOException {
         storeTopics();
+        storeLeaderships(2, new ReplicaCatalog.Leadership(PARTITION_ID, 0));
         SourceCluster source = SourceCluster.openCluster(bucket, null, problems::add);
         PartitionCopy copy = source.planCopies(source.selectTopics(Set.of())).get(PARTITION_ID);
         offsets.forEach(copy::addGroupOffset);
@@ -260,8 +295,14 @@ class PartitionCopyTest {
         bucket.storeVersion(TopicCatalog.PREFIX, 1, TopicCatalog.CODEC.encode(new TopicCatalog(0, List.of(topic))));
     }
 
+    private void storeLeaderships(int brokerId, ReplicaCatalog.Leadership... leaderships) {
+        var catalog = new ReplicaCatalog(List.of(), List.of(leaderships));
+        bucket.storeVersion(ReplicaCatalog.PREFIX + brokerId + "/", 1, ReplicaCatalog.CODEC.encode(catalog));
+    }
+
     private void storeReplica(long startOffset, LogPosition highWatermark) {
-        var catalog = new ReplicaCatalog(List.of(new ReplicaCatalog.Replica(PARTITION_ID, startOffset, highWatermark)));
+        var catalog = new ReplicaCatalog(
+                List.of(new ReplicaCatalog.Replica(PARTITION_ID, startOffset, highWatermark)), List.of());
         bucket.storeVersion(ReplicaCatalog.PREFIX + "1/", 1, ReplicaCatalog.CODEC.encode(catalog));
     }
 

@@ -20,13 +20,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stores a broker's part of the catalog when it has changed, once the cluster has a tiered topic. Only a deletion waits
- * for it. Each of the three exports is a sequence of steps that never overlap, on whichever thread completes the last.
+ * for it. Each of the two exports is a sequence of steps that never overlap, on whichever thread completes the last.
  */
 public final class CatalogExporter {
     private static final long EXPORT_INTERVAL_MS = 10_000;
@@ -61,7 +62,10 @@ public final class CatalogExporter {
     private long comparedImageVersion = -1;
     private long topicExportTimeMs;
     private @Nullable List<TopicCatalog.Topic> exportedTopics;
-    private List<ReplicaCatalog.Replica> exportedReplicas = List.of();
+
+    /** Null until the catalog of this broker's previous process is loaded. */
+    private @Nullable ReplicaCatalog exportedReplicas;
+
     private long replicaExportCount;
 
     public CatalogExporter(
@@ -79,8 +83,7 @@ public final class CatalogExporter {
                 this::exportTopics,
                 durationMs ->
                         Math.clamp(TOPIC_PAUSE_FACTOR * durationMs, MIN_TOPIC_INTERVAL_MS, MAX_TOPIC_INTERVAL_MS));
-        repeatExport(this::exportReplicas, _ -> EXPORT_INTERVAL_MS);
-        repeatExport(this::exportGroups, _ -> EXPORT_INTERVAL_MS);
+        repeatExport(this::exportPartitions, _ -> EXPORT_INTERVAL_MS);
     }
 
     /** Returns whether the store has the topics as they are now, or later ones. Both steps are thread-safe. */
@@ -156,26 +159,58 @@ public final class CatalogExporter {
                 });
     }
 
-    private CompletableFuture<Void> exportReplicas(ClusterImage image) {
+    /** The replicas follow the groups, even after a failure, and state which of the groups are current. */
+    private CompletableFuture<Void> exportPartitions(ClusterImage image) {
+        long timeMs = loop.getClock().getWallClockMs();
+        List<ReplicaCatalog.Leadership> leaderships = new ArrayList<>();
+        // Without a lease, another broker may lead.
+        Consumer<PartitionId> onCurrent =
+                shards.hasLease() ? id -> leaderships.add(new ReplicaCatalog.Leadership(id, timeMs)) : _ -> {};
+        CompletableFuture<Void> exportedGroups = exportGroups(image, onCurrent);
         List<ReplicaCatalog.Replica> replicas = new ArrayList<>();
-        CompletableFuture<Void> captured = UNCHANGED;
+        CompletableFuture<Void> captured = exportedGroups.exceptionally(_ -> null);
         for (Shard shard : shards.getShards()) {
-            captured = captured.thenRunAsync(() -> addReplicas(shard, replicas), shard.getLoop());
+            captured = captured.thenRunAsync(() -> addReplicas(shard, replicas, onCurrent), shard.getLoop());
         }
-        // A restarted broker has registered, so its image is newer.
-        Version version = new Version(image.version(), replicaExportCount++);
-        return captured.thenComposeAsync(
-                _ -> replicas.equals(exportedReplicas)
-                        ? UNCHANGED
-                        : storeVersion(
-                                        ReplicaCatalog.PREFIX + brokerId + "/",
-                                        version,
-                                        ReplicaCatalog.CODEC.encode(new ReplicaCatalog(replicas)))
-                                .thenRun(() -> exportedReplicas = replicas),
-                storage.getWorkers());
+        return captured.thenCompose(_ -> loadExportedReplicas())
+                .thenComposeAsync(
+                        earlier -> storeReplicas(new ReplicaCatalog(replicas, leaderships), earlier, image),
+                        storage.getWorkers())
+                .thenCompose(_ -> exportedGroups);
     }
 
-    private static void addReplicas(Shard shard, List<ReplicaCatalog.Replica> replicas) {
+    private CompletableFuture<ReplicaCatalog> loadExportedReplicas() {
+        return exportedReplicas != null
+                ? CompletableFuture.completedFuture(exportedReplicas)
+                : VersionedObjects.loadLatest(storage.getClient(), formatReplicaPrefix())
+                        .thenApplyAsync(
+                                value -> value == null ? ReplicaCatalog.EMPTY : ReplicaCatalog.CODEC.decode(value),
+                                storage.getWorkers());
+    }
+
+    private CompletableFuture<Void> storeReplicas(ReplicaCatalog current, ReplicaCatalog earlier, ClusterImage image) {
+        ReplicaCatalog merged = current.mergeEarlier(earlier, id -> isHosted(image, id));
+        // A restarted broker has registered, so its image is newer.
+        Version version = new Version(image.version(), replicaExportCount++);
+        return (merged.equals(earlier)
+                        ? UNCHANGED
+                        : storeVersion(formatReplicaPrefix(), version, ReplicaCatalog.CODEC.encode(merged)))
+                .thenRun(() -> exportedReplicas = merged);
+    }
+
+    private String formatReplicaPrefix() {
+        return ReplicaCatalog.PREFIX + brokerId + "/";
+    }
+
+    private boolean isHosted(ClusterImage image, PartitionId id) {
+        TopicInfo topic = image.topics().get(id.topicId());
+        return topic != null
+                && id.index() < topic.partitions().size()
+                && topic.partitions().get(id.index()).replicas().contains(brokerId);
+    }
+
+    private static void addReplicas(
+            Shard shard, List<ReplicaCatalog.Replica> replicas, Consumer<PartitionId> onCurrent) {
         for (Partition partition : shard.getPartitions()) {
             if (!partition.isClosed() && partition.getTopic().config().isTiered()) {
                 long offset = partition.getHighWatermark();
@@ -183,35 +218,43 @@ public final class CatalogExporter {
                         partition.getId(),
                         partition.getLogStartOffset(),
                         new LogPosition(partition.getEpochHistory().findEpochOfOffset(offset), offset)));
+                if (partition.isEpochMarkerCommitted()) {
+                    onCurrent.accept(partition.getId());
+                }
             }
         }
     }
 
-    private CompletableFuture<Void> exportGroups(ClusterImage image) {
+    private CompletableFuture<Void> exportGroups(ClusterImage image, Consumer<PartitionId> onCurrent) {
         TopicInfo topic = image.topicsByName().get(TopicInfo.OFFSETS_TOPIC_NAME);
         CompletableFuture<Void> exported = UNCHANGED;
         for (int index = 0; topic != null && index < topic.partitions().size(); index++) {
             PartitionId partitionId = new PartitionId(topic.id(), index);
             if (topic.partitions().get(index).leader() == brokerId) {
-                exported = exported.thenCompose(_ -> exportOffsetsPartition(partitionId));
+                exported = exported.thenCompose(_ -> exportOffsetsPartition(partitionId, onCurrent));
             }
         }
         return exported;
     }
 
-    private CompletableFuture<Void> exportOffsetsPartition(PartitionId partitionId) {
+    private CompletableFuture<Void> exportOffsetsPartition(PartitionId partitionId, Consumer<PartitionId> onCurrent) {
         CompletableFuture<GroupCatalog.@Nullable Snapshot> captured = new CompletableFuture<>();
         groups.captureOffsets(partitionId, captured::complete);
         return captured.thenComposeAsync(
-                snapshot -> snapshot == null || snapshot.version().equals(exportedGroupVersions.get(partitionId))
+                snapshot -> snapshot == null
                         ? UNCHANGED
-                        : storeVersion(
-                                        GroupCatalog.PREFIX + partitionId.index() + "/",
-                                        snapshot.version(),
-                                        GroupCatalog.CODEC.encode(
-                                                snapshot.content().get()))
-                                .thenRun(() -> exportedGroupVersions.put(partitionId, snapshot.version())),
+                        : storeGroups(partitionId, snapshot).thenRun(() -> onCurrent.accept(partitionId)),
                 storage.getWorkers());
+    }
+
+    private CompletableFuture<Void> storeGroups(PartitionId partitionId, GroupCatalog.Snapshot snapshot) {
+        return snapshot.version().equals(exportedGroupVersions.get(partitionId))
+                ? UNCHANGED
+                : storeVersion(
+                                GroupCatalog.PREFIX + partitionId.index() + "/",
+                                snapshot.version(),
+                                GroupCatalog.CODEC.encode(snapshot.content().get()))
+                        .thenRun(() -> exportedGroupVersions.put(partitionId, snapshot.version()));
     }
 
     private CompletableFuture<Void> storeVersion(String prefix, Version version, byte[] value) {

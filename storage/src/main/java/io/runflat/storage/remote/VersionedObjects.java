@@ -63,6 +63,31 @@ public final class VersionedObjects {
                 });
     }
 
+    /** Completes with null if there is no version, or if the latest one is damaged. */
+    public static CompletableFuture<byte @Nullable []> loadLatest(StoreClient client, String prefix) {
+        return client.verifyIdentity()
+                .thenCompose(_ -> client.listKeys(prefix, prefix))
+                .thenCompose(keys -> {
+                    Matcher name = findLatestName(keys.stream()
+                            .map(key -> key.substring(prefix.length()))
+                            .toList());
+                    if (name == null) {
+                        return CompletableFuture.completedFuture(null);
+                    }
+                    byte[] value = new byte[Integer.parseInt(name.group(1))];
+                    return client.readRange(
+                                    prefix + name.group(), 0, ByteBuffer.wrap(value), ObjectStore.Priority.BACKGROUND)
+                            .handle((_, failure) -> {
+                                if (failure != null
+                                        && !ObjectStoreException.unwrapFailure(failure)
+                                                .isDamage()) {
+                                    throw new CompletionException(ObjectStoreException.unwrapFailure(failure));
+                                }
+                                return failure == null && hasChecksum(name, value) ? value : null;
+                            });
+                });
+    }
+
     /**
      * Returns null if there is no version.
      *
@@ -70,18 +95,15 @@ public final class VersionedObjects {
      */
     public static <T> @Nullable T readLatest(BucketReader bucket, String prefix, Function<ByteBuf, T> decoder)
             throws ObjectStoreException {
-        for (Matcher name = findLatestName(bucket, prefix); name != null; ) {
+        for (Matcher name = findLatestName(bucket.listNames(prefix)); name != null; ) {
             String key = prefix + name.group();
             try {
                 ByteBuf value = StoredObject.readRange(bucket, key, 0, Integer.parseInt(name.group(1)));
-                checkFormat(
-                        computeChecksum(value.array()) == Integer.parseUnsignedInt(name.group(2), 16),
-                        "Object %s has a wrong checksum",
-                        key);
+                checkFormat(hasChecksum(name, value.array()), "Object %s has a wrong checksum", key);
                 return decoder.apply(value);
             } catch (MalformedDataException e) {
                 // A cluster that still runs may have replaced it.
-                name = findLatestName(bucket, prefix);
+                name = findLatestName(bucket.listNames(prefix));
                 if (name == null || (prefix + name.group()).compareTo(key) <= 0) {
                     throw e;
                 }
@@ -90,12 +112,16 @@ public final class VersionedObjects {
         return null;
     }
 
-    private static @Nullable Matcher findLatestName(BucketReader bucket, String prefix) throws ObjectStoreException {
-        return bucket.listNames(prefix).reversed().stream()
+    private static @Nullable Matcher findLatestName(List<String> names) {
+        return names.reversed().stream()
                 .map(NAME::matcher)
                 .filter(Matcher::matches)
                 .findFirst()
                 .orElse(null);
+    }
+
+    private static boolean hasChecksum(Matcher name, byte[] value) {
+        return computeChecksum(value) == Integer.parseUnsignedInt(name.group(2), 16);
     }
 
     private static int computeChecksum(byte[] value) {
