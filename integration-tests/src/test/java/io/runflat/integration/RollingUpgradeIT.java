@@ -1,6 +1,7 @@
 package io.runflat.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.runflat.bench.fault.FaultScenario;
 import io.runflat.local.Waits;
@@ -29,6 +30,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -146,6 +148,11 @@ class RollingUpgradeIT {
         restartNodes(upgradedIds, previous);
 
         changeTopic("step-0", "retention.ms", "86400000");
+        try (Admin admin = new JavaClients(cluster.getBootstrapServers()).createAdmin()) {
+            assertThatThrownBy(() ->
+                            admin.removeRaftVoter(oldId, Uuid.ZERO_UUID).all().get())
+                    .hasMessageContaining("need cluster version");
+        }
         assertClusterVersion(PREVIOUS_CLUSTER_VERSION);
         TestCluster.assertNoNodeHasCrashed(cluster);
     }

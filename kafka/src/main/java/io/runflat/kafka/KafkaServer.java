@@ -158,7 +158,7 @@ public final class KafkaServer implements AutoCloseable {
                 new ScramCredentialApis(shards, adminChannel),
                 new QuotaApis(shards, adminChannel),
                 new DescribeQuorumApi(adminChannel),
-                new RaftVoterApis(config.clusterId(), adminChannel),
+                new RaftVoterApis(config.clusterId(), shards, adminChannel),
                 new LogDirsApi(config.brokerId(), shards, directories, adminChannel));
         apis.forEach(family -> family.registerHandlers(registry));
         additionalApis.forEach(family -> family.registerHandlers(registry));

@@ -11,7 +11,9 @@ import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.ControllerErrors;
 import io.runflat.kafka.protocol.RequestTimeouts;
 import io.runflat.lifecycle.ControllerChannel;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.security.AclOperation;
+import io.runflat.replication.Shards;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.AddRaftVoterRequestData;
@@ -26,9 +28,11 @@ public final class RaftVoterApis implements ApiFamily {
     private static final int MAX_HOST_LENGTH = 255;
 
     private final String clusterId;
+    private final Shards shards;
     private final ControllerChannel controller;
 
-    public RaftVoterApis(String clusterId, ControllerChannel controller) {
+    public RaftVoterApis(String clusterId, Shards shards, ControllerChannel controller) {
+        this.shards = shards;
         this.clusterId = clusterId;
         this.controller = controller;
     }
@@ -106,6 +110,11 @@ public final class RaftVoterApis implements ApiFamily {
         if (requestClusterId != null && !requestClusterId.equals(clusterId)) {
             callback.accept(
                     new Outcome(ControllerError.INCONSISTENT_CLUSTER_ID, "This cluster has cluster.id=" + clusterId));
+        } else if (shards.getImage().clusterVersion() < ClusterVersion.VOTER_CHANGES) {
+            // A controller of the previous release cannot decode the request.
+            callback.accept(new Outcome(
+                    ControllerError.INVALID_REQUEST,
+                    "Voter changes need cluster version " + ClusterVersion.VOTER_CHANGES + "; upgrade every node"));
         } else {
             sendUntil(
                     context.getLoop().getClock().getMonotonicMs() + RequestTimeouts.DEFAULT_MS,
