@@ -52,18 +52,16 @@ final class AdmissionRules {
      * {@link Append} too, if no batch waits.
      */
     boolean isOrdinaryAppend(AppendRequest request, Leader leader) {
-        return !request.violatesTopicRules()
-                && continuesProducer(request.getSource(), request.getIndex(), request.getLength(), leader);
-    }
-
-    private boolean continuesProducer(ByteBuf source, int index, int length, Leader leader) {
+        ByteBuf source = request.getSource();
+        int index = request.getIndex();
         ProducerHistory producers = log.getProducerHistory();
         return ProducerKind.readKind(source, index) == ProducerKind.IDEMPOTENT
+                && !request.violatesTopicRules()
                 && leader.hasEnoughReplicas()
                 && producers.classifyBatch(source, index) == ProducerHistory.NEXT_IN_SEQUENCE
                 && (RecordBatches.getBaseSequence(source, index) > 0
                         || producers.containsProducer(RecordBatches.getProducerId(source, index)))
-                && hasMemory(length);
+                && hasMemory(request.getLength());
     }
 
     Decision decideBatch(IncomingBatch batch, @Nullable Leader leader, WaitingBatches earlier) {
@@ -75,13 +73,6 @@ final class AdmissionRules {
                 : ordering.checkArrival(batch, leader);
         if (arrivalDecision != null) {
             return arrivalDecision;
-        }
-        if (batch.isForwarded() && batch.kind.hasSequences()) {
-            // The client's own retry decides every other case; see HandoverRelay.
-            return !earlier.containsReason(Wait.MEMORY)
-                            && continuesProducer(batch.source, batch.index, batch.length, leader)
-                    ? new Append(leader)
-                    : NOT_LEADER;
         }
         long classification = duplicates.classifyBatch(batch);
         Decision repetitionDecision = duplicates.checkRepetition(batch, classification, leader, earlier);

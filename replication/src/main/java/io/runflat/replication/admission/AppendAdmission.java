@@ -3,7 +3,6 @@ package io.runflat.replication.admission;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
-import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
@@ -49,9 +48,6 @@ public final class AppendAdmission {
     /** The batches of the running pass that it has not reached. A callback's append joins them at the end. */
     private final ArrayDeque<IncomingBatch> undecided = new ArrayDeque<>(0);
 
-    /** From the request for a handover until this replica leads again. */
-    private @Nullable HandoverRelay relay;
-
     private boolean passRunning;
     private boolean passRequired;
 
@@ -83,11 +79,7 @@ public final class AppendAdmission {
     /** See {@link io.runflat.replication.Partition#append}. */
     public void submitBatch(AppendRequest request, AppendCallback callback) {
         Leader leader = findLeader.get();
-        if (leader != null
-                && !passRunning
-                && waiting.isEmpty()
-                && !(callback instanceof ForwardedAppend)
-                && rules.isOrdinaryAppend(request, leader)) {
+        if (leader != null && !passRunning && waiting.isEmpty() && rules.isOrdinaryAppend(request, leader)) {
             appendDirectly(request, callback, leader);
         } else {
             IncomingBatch batch =
@@ -155,7 +147,6 @@ public final class AppendAdmission {
 
     /** Called when a leader epoch of this replica has started. */
     public void onElected(Leader leader) {
-        relay = null;
         getBarrier().onElected();
         transactions.onElected(leader);
     }
@@ -174,16 +165,8 @@ public final class AppendAdmission {
         return waiting.listBatches();
     }
 
-    /** Called when the metadata asks this leader to hand over to {@code target}. */
-    public void onHandoverRequested(BrokerInfo target) {
-        relay = new HandoverRelay(replica, forwarder.getClients(), target);
-    }
-
     /** Called when a leader epoch of this replica has ended. */
     public void onLeaderResigned() {
-        if (relay != null) {
-            relay.relayUncommittedBatches();
-        }
         ordering.onLeaderResigned();
         transactions.onLeaderResigned();
     }
@@ -235,12 +218,7 @@ public final class AppendAdmission {
             case Append append -> appendBatch(batch, append.leader());
             case Duplicate duplicate ->
                 acceptBatch(batch, duplicate.leader(), duplicate.baseOffset(), duplicate.logAppendTimeMs());
-            case Redirect _ -> {
-                if (relay != null) {
-                    relay.relayRejectedBatch(batch);
-                }
-                ordering.redirectBatch(batch);
-            }
+            case Redirect _ -> ordering.redirectBatch(batch);
         }
         return true;
     }

@@ -86,11 +86,6 @@ final class ForwardingClient implements ConnectionListener {
         return peerTimeMs;
     }
 
-    /** Returns whether the connection is open and {@link #getPeerTimeMs} has a value, however old. */
-    boolean hasPeerTime() {
-        return !closed && peerTimeExpiryMs != Long.MIN_VALUE;
-    }
-
     boolean canPipeline() {
         return unansweredBytes < MAX_UNANSWERED_BYTES;
     }
@@ -186,7 +181,7 @@ final class ForwardingClient implements ConnectionListener {
         return shard.getLoop().getClock().getMonotonicMs() < peerTimeExpiryMs;
     }
 
-    void probeIfNeeded() {
+    private void probeIfNeeded() {
         if (!probeOpen && !hasRecentPeerTime()) {
             probeOpen = true;
             probeStartMs = shard.getTimeMs();

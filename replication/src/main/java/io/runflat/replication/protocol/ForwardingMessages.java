@@ -6,7 +6,6 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.WireTag;
 import io.runflat.common.codec.EnumTags;
-import io.runflat.replication.ProducerKind;
 import io.runflat.replication.RetryOrder;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,8 +58,7 @@ public final class ForwardingMessages {
     }
 
     /**
-     * One batch follows. The leader rejects it if the time, the epoch or the version is outdated, and an idempotent one
-     * unless it is next in sequence.
+     * One batch without a producer ID follows. The leader rejects it if the time, the epoch or the version is outdated.
      *
      * @param predecessorId the request that must be appended first, or {@link #NO_PREDECESSOR}
      * @param leaderTimeMs from the response to a recent probe
@@ -106,18 +104,10 @@ public final class ForwardingMessages {
             if (!RecordBatches.isValid(message, index, message.writerIndex())
                     || RecordBatches.getSize(message, index) != message.readableBytes()
                     || RecordBatches.isPlaceholder(message, index)
-                    || (RecordBatches.getProducerId(message, index) != RecordBatches.NO_PRODUCER_ID
-                            && !isIdempotent(message, index))) {
-                throw new MalformedDataException(append + " does not carry one valid batch outside a transaction");
+                    || RecordBatches.getProducerId(message, index) != RecordBatches.NO_PRODUCER_ID) {
+                throw new MalformedDataException(append + " does not carry one valid batch without a producer ID");
             }
             return append;
-        }
-
-        private static boolean isIdempotent(ByteBuf source, int index) {
-            return ProducerKind.readKind(source, index) == ProducerKind.IDEMPOTENT
-                    && RecordBatches.getProducerId(source, index) >= 0
-                    && RecordBatches.getProducerEpoch(source, index) >= 0
-                    && RecordBatches.getBaseSequence(source, index) >= 0;
         }
 
         @Override

@@ -3,7 +3,6 @@ package io.runflat.replication.shard;
 import io.runflat.common.BatchSink;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
-import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.CleanupPolicy;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
@@ -157,10 +156,6 @@ final class Replica implements Partition, PartitionLog.Listener {
             getAdmission().recordFormerLeader(previous.leader());
             startRole();
         } else if (leader != null) {
-            BrokerInfo target = state.getShard().findBroker(info.handoverTarget());
-            if (target != null && target.id() != previous.handoverTarget()) {
-                getAdmission().onHandoverRequested(target);
-            }
             leader.onPartitionEpochChanged();
             if (tieredLeader != null) {
                 tieredLeader.onPartitionEpochChanged();
