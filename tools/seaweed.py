@@ -18,7 +18,8 @@ START_TIMEOUT_SECONDS = 60
 class Store:
     """A SeaweedFS process on loopback."""
 
-    def __init__(self, directory, base_port):
+    def __init__(self, directory, base_port, s3_host="127.0.0.1"):
+        self.s3_host = s3_host
         self.directory = directory
         self.base_port = base_port
         directory.mkdir(exist_ok=True)
@@ -29,8 +30,9 @@ class Store:
 
     def start_process(self):
         ports = [f"-{option}={self.base_port + index}" for index, option in enumerate(PORT_OPTIONS)]
+        command = ["weed", *WEED_ARGUMENTS.split(), *ports, f"-s3.ip.bind={self.s3_host}"]
         with (self.directory / "weed.log").open("a") as log:
-            self.process = subprocess.Popen(["weed", *WEED_ARGUMENTS.split(), *ports], cwd=self.directory, stderr=log)
+            self.process = subprocess.Popen(command, cwd=self.directory, stderr=log)
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
         while not self.is_ready():
             if time.monotonic() > deadline:
@@ -42,7 +44,7 @@ class Store:
         """The S3 port opens before a volume accepts writes, so this also writes through the filer."""
         filer = http.client.HTTPConnection("127.0.0.1", self.base_port + PORT_OPTIONS.index("filer.port"), timeout=5)
         try:
-            socket.create_connection(("127.0.0.1", self.base_port)).close()
+            socket.create_connection((self.s3_host, self.base_port)).close()
             filer.request("PUT", "/buckets/runflat/ready", bytes(1 << 16))
             return filer.getresponse().status == http.HTTPStatus.CREATED
         except OSError:
@@ -57,6 +59,6 @@ class Store:
     def list_settings(self, endpoint_port=None):
         return [
             "remote.storage.url=s3://runflat",
-            f"remote.storage.endpoint=http://127.0.0.1:{endpoint_port or self.base_port}",
+            f"remote.storage.endpoint=http://{self.s3_host}:{endpoint_port or self.base_port}",
             f"remote.storage.credentials.file={self.directory.resolve() / 'credentials'}",
         ]

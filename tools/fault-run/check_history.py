@@ -3,12 +3,14 @@
 
 import argparse
 import bisect
+import itertools
 import json
 import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
 from check_cleanup import RETENTION_S, assign_offsets, check_compaction, check_retention, read_writes
+from check_transactions import check_transactions
 from fault_schedule import BROKER_IDS
 
 SOCKET_TIMEOUT_S = 3
@@ -234,14 +236,16 @@ class HistoryChecker:
         """The members together read every offset, and each assignment resumes at or after the last acknowledged commit."""
         read_offsets, commits, late_commits, resumptions = defaultdict(set), defaultdict(list), set(), []
         for path in paths:
-            next_offsets, assign_time = {}, 0
+            next_offsets, assign_times = {}, {}
             for kind, event_time, fields in self.read_history(path):
                 if kind == "assign":
-                    next_offsets, assign_time = {}, event_time
+                    for partition in fields[0]:
+                        next_offsets.pop(partition, None)
+                        assign_times[partition] = event_time
                 elif kind == "read":
                     _, partition, offset = fields
                     if partition not in next_offsets:
-                        resumptions.append((assign_time, partition, offset))
+                        resumptions.append((assign_times[partition], partition, offset))
                     self.check_read(path, event_time, fields, next_offsets)
                     read_offsets[partition].add(offset)
                 elif kind == "commit":
@@ -250,7 +254,7 @@ class HistoryChecker:
                         commits[partition].append((event_time, offset))
                     if is_indeterminate(acknowledged, start_time, event_time):
                         late_commits.add((partition, offset))
-        self.counts["group resumptions"] = len(resumptions)
+        self.counts["group resumptions"] += len(resumptions)
         for assign_time, partition, offset in resumptions:
             _, committed_offset = max(
                 (commit for commit in commits[partition] if commit[0] < assign_time), default=(0, 0)
@@ -262,6 +266,23 @@ class HistoryChecker:
         for partition, end_offset in enumerate(self.end_offsets):
             if len(read_offsets[partition]) != end_offset:
                 self.report_violation("INCOMPLETE_READ", "group", partition, len(read_offsets[partition]), end_offset)
+
+    def check_ownership(self, paths):
+        """With the consumer protocol, a partition gets its next owner only after the revocation by a member that was not removed."""
+        intervals = defaultdict(list)
+        for path in paths:
+            assign_times = {}
+            for kind, event_time, *fields in read_events(path):
+                for partition in fields[0] if kind in ("assign", "revoke", "lost") else []:
+                    if kind == "assign":
+                        assign_times[partition] = event_time
+                    elif partition in assign_times:
+                        intervals[partition].append((assign_times.pop(partition), event_time, kind, path.stem))
+        for partition, owners in intervals.items():
+            for previous, following in itertools.pairwise(sorted(owners)):
+                self.counts["changes of owner"] += 1
+                if previous[2] == "revoke" and following[0] < previous[1]:
+                    self.report_violation("TWO_OWNERS", partition, previous, following)
 
     def check_committer(self, path):
         acknowledged_offsets, may_be_late = {}, {}
@@ -321,6 +342,12 @@ class HistoryChecker:
             is_expected_exit = event.get("last_fault") == "io-error"
             if event["event"] == "shutdown-timeout" or (event["event"] == "exit" and not is_expected_exit):
                 self.report_violation("NODE_EXITED", event)
+            elif event["event"] == "comparison":
+                self.counts[f"comparisons {event['kind']}"] += 1
+                if event["actual"] != event["expected"]:
+                    self.report_violation(event["kind"], event)
+            elif event["event"] == "operation":
+                self.counts[f"operation {event['kind']} with exit code {event['code']}"] += 1
         faults = {
             (
                 event["index"],
@@ -341,6 +368,7 @@ class HistoryChecker:
             ("tail", self.check_tail_consumer),
             ("replay", self.check_replay_consumer),
             ("committer", self.check_committer),
+            ("settings", self.check_committer),
             ("churn", self.check_topic_churn),
             ("deleter", self.check_log_start),
             ("metadata", self.check_broker_lists),
@@ -350,6 +378,9 @@ class HistoryChecker:
         for record_id, position in self.positions.items():
             self.report_violation("INVENTED_RECORD", record_id, position)
         self.check_group(self.list_histories("member"))
+        self.check_group(self.list_histories("incremental"))
+        self.check_ownership(self.list_histories("incremental"))
+        check_transactions(self)
         self.check_quorum()
         check_retention(self)
         if any(self.directory.glob("compaction*")):

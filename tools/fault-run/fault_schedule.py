@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 BROKER_IDS = [1, 2, 3, 4, 5, 6]
 CONTROLLER_IDS = [101, 102, 103]
+RACK_COUNT = 3
 ACTIVE_CONTROLLER = "active-controller"
 COMMON_KINDS = ["kill", "kill", "pause", "pause", "stop", "stall", "stall-all", "io-error", "injected-full", "full"]
 OUTAGE_KINDS = ["kill", "stop", "stop", "pause", "stall", "stall-all", "io-error", "throttle"]
@@ -118,3 +119,25 @@ def build_clock_schedule(seed, duration_s):
     for index, start_s in enumerate(range(20, int(duration_s) - 70, 80)):
         node_id = rng.choice(CONTROLLER_IDS if index % 3 == 1 else BROKER_IDS)
         yield start_s, start_s + 70, node_id, next(offsets_s)
+
+
+def get_rack_index(broker_id):
+    return (broker_id - 1) % RACK_COUNT
+
+
+def build_external_schedule(seed, duration_s, is_store):
+    """Yields the faults that run_cluster.py applies to the store or to the machines, whatever the nodes' schedule does."""
+    rng = random.Random(f"{seed}-external-{is_store}")
+    store_kinds = ["store-pause", "store-kill", "store-credentials"]
+    kinds = itertools.cycle(store_kinds if is_store else ["rack-loss", "kernel-throttle", "power-loss", "isolation"])
+    start_s = 0
+    while (start_s := start_s + rng.uniform(50, 90)) < duration_s - 40:
+        kind, rack_index = next(kinds), rng.randrange(RACK_COUNT)
+        rack_ids = [i for i in BROKER_IDS if get_rack_index(i) == rack_index] + [CONTROLLER_IDS[rack_index]]
+        targets, lengths_s = {
+            "rack-loss": (rack_ids, [10, 20, 35]),
+            "kernel-throttle": (rack_ids[:1], [30]),
+            "power-loss": (BROKER_IDS + CONTROLLER_IDS, [2]),
+            "isolation": (rng.sample(rack_ids, rng.randint(1, 3)), [3, 8, 15]),
+        }.get(kind, ([], [10, 20]))
+        yield Fault(start_s, kind, targets, rng.choice(lengths_s))

@@ -1,4 +1,4 @@
-"""Clients that recreate topics, delete records and poll the broker list."""
+"""Clients that recreate topics, delete records, change a setting and poll the broker list."""
 
 import itertools
 import socket
@@ -6,19 +6,31 @@ import struct
 import time
 
 from confluent_kafka import OFFSET_INVALID, KafkaError, KafkaException, Producer, TopicPartition
-from confluent_kafka.admin import AdminClient, NewTopic, OffsetSpec
+from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource, NewTopic, OffsetSpec
 
 SHORT_TIMEOUTS = {"socket.timeout.ms": 3000, "reconnect.backoff.max.ms": 500}
 
 
-def recreate_topic(recorder, admin, replicas):
-    """Returns True only if this call's creation was acknowledged."""
+def delete_topic(recorder, name):
+    """Repeats the request until the topic does not exist."""
+    while not request_topic_deletion(recorder, AdminClient(recorder.config), name):
+        time.sleep(1)
+
+
+def request_topic_deletion(recorder, admin, name):
     try:
-        admin.delete_topics([recorder.name], request_timeout=8, operation_timeout=5)[recorder.name].result()
+        admin.delete_topics([name], request_timeout=8, operation_timeout=5)[name].result()
     except KafkaException as error:
         if error.args[0].code() != KafkaError.UNKNOWN_TOPIC_OR_PART:
             recorder.record_event("admin-error", "delete", error.args[0].name())
             return False
+    return True
+
+
+def recreate_topic(recorder, admin, replicas):
+    """Returns True only if this call's creation was acknowledged."""
+    if not request_topic_deletion(recorder, admin, recorder.name):
+        return False
     try:
         topic = NewTopic(recorder.name, 1, replica_assignment=[replicas])
         admin.create_topics([topic], request_timeout=8, operation_timeout=5)[recorder.name].result()
@@ -83,6 +95,25 @@ def run_record_deletion(recorder):
         except (KafkaException, TimeoutError):
             # The old client would keep its stale leader epoch.
             admin = AdminClient(recorder.config)
+
+
+def run_setting_changes(recorder):
+    """Raises a topic setting and describes it with another client. The events are those of a committer of offsets."""
+    name, base_value = "retention.bytes", 1 << 40
+    writer, reader = (AdminClient({**recorder.config, **SHORT_TIMEOUTS}) for _ in range(2))
+    writer.create_topics([NewTopic(recorder.name, 1, 3)])[recorder.name].result()
+    for value in itertools.takewhile(lambda _: recorder.is_running(), itertools.count(1)):
+        entry = ConfigEntry(name, str(base_value + value), incremental_operation=AlterConfigOpType.SET)
+        resource = ConfigResource("topic", recorder.name, incremental_configs=[entry])
+        start_time = time.time()
+        error = writer.incremental_alter_configs([resource], request_timeout=5)[resource].exception()
+        recorder.record_event("commit", recorder.name, 0, value, not error, start_time)
+        for _ in range(2):
+            future = reader.describe_configs([resource], request_timeout=5)[resource]
+            if not future.exception():
+                described_value = max(-1, int(future.result()[name].value) - base_value)
+                recorder.record_event("offsets", recorder.name, [[0, described_value]])
+            time.sleep(0.2)
 
 
 def poll_broker_list(recorder, address):

@@ -19,6 +19,7 @@ EXPIRING_TOPIC = "expiring"
 COMPACTED_PARTITION_COUNT = 12
 DELETE_RETENTION_S = 20
 SCAN_TIMEOUT_S = 60
+TIERING = {"remote.storage.enable": "true", "local.retention.ms": "30000", "segment.ms": "20000"}
 
 
 def create_topic(recorder, name, partition_count, config, replica_count=3):
@@ -36,7 +37,7 @@ def write_records(recorder, topic, rate, build_record, overrides=None):
             recorder.record_event("ack", sequence, message.offset())
 
     producer = Producer({**recorder.config, **PRODUCER_CONFIG, **(overrides or {})})
-    start_time = time.time()
+    start_time, rate = time.time(), rate / recorder.options.rate_divisor
     for sequence in itertools.takewhile(lambda _: recorder.is_running(), itertools.count()):
         while (delay_s := start_time + sequence / rate - time.time()) > 0:
             producer.poll(max(delay_s, 0.001))

@@ -3,6 +3,7 @@
 
 import argparse
 import concurrent.futures
+import functools
 import hashlib
 import itertools
 import json
@@ -18,11 +19,12 @@ from pathlib import Path
 import client_deadlock
 import record_admin
 import record_cleanup
+import record_transactions
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 from fault_schedule import BROKER_IDS
 from record_admin import SHORT_TIMEOUTS
-from record_cleanup import COMPACTED_PARTITION_COUNT, COMPACTED_TOPIC, EXPIRING_TOPIC, TIMESTAMP_OFFSETS_S
+from record_cleanup import COMPACTED_PARTITION_COUNT, COMPACTED_TOPIC, EXPIRING_TOPIC, TIERING, TIMESTAMP_OFFSETS_S
 
 TOPIC = "librdkafka-history"
 PARTITIONS = range(48)
@@ -41,6 +43,11 @@ CONTINUOUS_RETRIES = {
     "batch.num.messages": 3,
 }
 DRAIN_TIMEOUT_S = 150
+# By group ID.
+GROUP_PROTOCOLS = {
+    "group": {"session.timeout.ms": 10000, "heartbeat.interval.ms": 1000},
+    "incremental": {"group.protocol": "consumer"},
+}
 CONSUMER_DEBUG = {"debug": "broker,cgrp,consumer,fetch,metadata,topic"}
 # With 3 records per batch, the client cannot catch up on the slow link between outages, whatever the broker. Without a
 # limit its backlog reaches the delivery timeout. See journal/bugs/librdkafka-backlog.md.
@@ -145,6 +152,10 @@ class Recorder:
     def run_producers(self, lifetime_s, interval_s, rate, overrides, max_backlog_count=math.inf):
         """Starts a producer every interval_s, also during outages, with at most 30 open."""
         threads = []
+        rate /= self.options.rate_divisor
+        if lifetime_s < 5:
+            # Most of the load of a short-lived producer is its connections.
+            rate, interval_s = rate * self.options.rate_divisor, interval_s * self.options.rate_divisor
         for index in itertools.count():
             if not self.is_running():
                 break
@@ -207,9 +218,12 @@ class Recorder:
         """Writes to a topic with a replica on every broker, so no substitute can lift it above min.insync.replicas."""
         config = {"min.insync.replicas": str(len(BROKER_IDS) - 1)}
         record_cleanup.create_topic(self, "quorum", 6, config, len(BROKER_IDS))
+        self.options.end_at = self.options.quorum_end_at or self.options.end_at
         record_cleanup.write_records(
             self, "quorum", 100, lambda sequence: {"partition": sequence % 6, "value": "value"}
         )
+        if self.options.quorum_end_at:
+            record_admin.delete_topic(self, "quorum")
 
     def commit_offsets(self, consumer, group_id, topic, positions):
         start_time = time.time()
@@ -223,25 +237,27 @@ class Recorder:
         for partition, offset in positions.items():
             self.record_event("commit", group_id, partition, offset, partition in acknowledged, start_time)
 
-    def run_group_member(self, stop_event, lifetime_s):
-        def record_assignment(_, partitions):
+    def run_group_member(self, stop_event, lifetime_s, group_id="group"):
+        def record_assignment(kind, _, partitions):
             positions.clear()
-            self.record_event("assign", [item.partition for item in partitions])
+            self.record_event(kind, [item.partition for item in partitions])
 
         positions = {}
         while not stop_event.is_set():
             consumer = self.create_consumer(
-                "group",
+                group_id,
                 {
                     **SHORT_TIMEOUTS,
                     "auto.offset.reset": "earliest",
-                    "session.timeout.ms": 10000,
-                    "heartbeat.interval.ms": 1000,
+                    **GROUP_PROTOCOLS[group_id],
                     "max.poll.interval.ms": 60000,
                     "debug": "broker,cgrp,consumer,topic",
                 },
             )
-            consumer.subscribe([TOPIC], on_assign=record_assignment, on_revoke=lambda *_: positions.clear())
+            consumer.subscribe(
+                [TOPIC],
+                **{f"on_{kind}": functools.partial(record_assignment, kind) for kind in ("assign", "revoke", "lost")},
+            )
             close_time = time.time() + lifetime_s
             while not stop_event.is_set() and (time.time() < close_time or not self.is_running()):
                 commit_time = time.time() + 0.5
@@ -250,7 +266,7 @@ class Recorder:
                     if (message := consumer.poll(0.1)) is not None:
                         self.record_message(message, positions)
                 if positions:
-                    self.commit_offsets(consumer, "group", TOPIC, dict(positions))
+                    self.commit_offsets(consumer, group_id, TOPIC, dict(positions))
                     positions.clear()
             consumer.close()
 
@@ -333,8 +349,10 @@ def start_recorder(options, name, method, *arguments):
 
 def create_topic(recorder):
     admin = AdminClient(recorder.config)
-    topic = NewTopic(TOPIC, len(PARTITIONS), replica_assignment=ASSIGNMENT, config={"segment.bytes": "4194304"})
+    config = {"segment.bytes": "4194304", **(TIERING if recorder.options.tiering else {})}
+    topic = NewTopic(TOPIC, len(PARTITIONS), replica_assignment=ASSIGNMENT, config=config)
     admin.create_topics([topic])[TOPIC].result()
+    record_cleanup.create_topic(recorder, record_transactions.TOPIC, record_transactions.PARTITION_COUNT, config)
 
 
 def join_processes(processes, deadline):
@@ -354,7 +372,11 @@ def main():
     parser.add_argument("--end-at", type=float, required=True, help="Unix time of the last send")
     parser.add_argument("--output", type=Path, required=True, help="new directory for the histories and client logs")
     parser.add_argument("--compaction", action="store_true", help="also write and scan two compacted topics")
+    parser.add_argument("--tiering", action="store_true", help="tier the main topic and that of the transactions")
+    parser.add_argument("--rate-divisor", type=int, default=1, help="lowers the send rates and the admin client counts")
+    parser.add_argument("--quorum-end-at", type=float, help="Unix time to delete the topic that prevents drains")
     options = parser.parse_args()
+    admin_indexes = range(math.ceil(4 / options.rate_divisor))
     options.output.mkdir(parents=True)
     start_recorder(options, "setup", create_topic).join()
     stop_event = multiprocessing.Event()
@@ -375,6 +397,10 @@ def main():
     producers += [
         start_recorder(options, "quorum", Recorder.run_quorum_producer),
         start_recorder(options, "retention-writer", record_cleanup.write_retained_records),
+        *(
+            start_recorder(options, f"transactions-writer-{index}", record_transactions.run_transactions)
+            for index in range(2)
+        ),
     ]
     scanners = []
     if options.compaction:
@@ -420,9 +446,15 @@ def main():
         ),
         start_consumer(options, "member-stable", Recorder.run_group_member, stop_event, whole_run_s),
         start_consumer(options, "member-restarting", Recorder.run_group_member, stop_event, 25),
-        *(start_recorder(options, f"committer-{index}", Recorder.run_committer) for index in range(4)),
-        *(start_recorder(options, f"churn-{index}", record_admin.run_topic_churn) for index in range(4)),
-        *(start_recorder(options, f"deleter-{index}", record_admin.run_record_deletion) for index in range(4)),
+        start_consumer(
+            options, "incremental-stable", Recorder.run_group_member, stop_event, whole_run_s, "incremental"
+        ),
+        start_consumer(options, "incremental-restarting", Recorder.run_group_member, stop_event, 25, "incremental"),
+        start_recorder(options, "transactions-tail", record_transactions.read_committed_records, stop_event),
+        start_recorder(options, "settings", record_admin.run_setting_changes),
+        *(start_recorder(options, f"committer-{index}", Recorder.run_committer) for index in admin_indexes),
+        *(start_recorder(options, f"churn-{index}", record_admin.run_topic_churn) for index in admin_indexes),
+        *(start_recorder(options, f"deleter-{index}", record_admin.run_record_deletion) for index in admin_indexes),
         *(
             start_recorder(options, f"metadata-{index}", record_admin.poll_broker_list, address)
             for index, address in enumerate(options.bootstrap_server.split(","))
@@ -431,6 +463,7 @@ def main():
     join_processes(producers, options.end_at + DRAIN_TIMEOUT_S + 10)
     drain_end_time = time.time() + 20
     start_recorder(options, "final", Recorder.read_final_log).join()
+    start_recorder(options, "transactions-final", record_transactions.read_committed_records).join(DRAIN_TIMEOUT_S + 30)
     time.sleep(max(0, drain_end_time - time.time()))
     stop_event.set()
     join_processes(other_clients, time.time() + 30)

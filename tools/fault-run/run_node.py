@@ -9,6 +9,7 @@ import random
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
 import urllib.request
@@ -18,7 +19,6 @@ from pathlib import Path
 from fault_schedule import (
     ACTIVE_CONTROLLER,
     BROKER_IDS,
-    CONTROLLER_IDS,
     DESTRUCTIVE_KINDS,
     GRACE_PERIOD_S,
     build_clock_schedule,
@@ -33,26 +33,25 @@ INJECTED_FAULTS = {
     "throttle": "disk.bytes.per.second=300000",
     "control-delay": "control.delay.ms=2500",
 }
+# Shifts the wall clock of the node's process alone. The dynamic loader expands $LIB.
+FAKETIME_ENVIRONMENT = {
+    "LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1",
+    "FAKETIME_CACHE_DURATION": "1",
+    "FAKETIME_DISABLE_SHM": "1",
+    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+    "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+    "NO_FAKE_STAT": "1",
+}
 
 
-class ReferenceClock:
-    """The Unix time without this node's injected clock jumps."""
+def sleep_until(unix_time):
+    time.sleep(max(0, unix_time - time.time()))
 
-    def __init__(self, state_directory):
-        boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-        origin_file = state_directory / f"clock-origin-{boot_id}"
-        if not origin_file.exists():
-            origin_file.write_text(str(time.time() - time.monotonic()))
-        self.origin = float(origin_file.read_text())
 
-    def get_time(self):
-        return self.origin + time.monotonic()
-
-    def sleep_until(self, unix_time):
-        time.sleep(max(0, unix_time - self.get_time()))
-
-    def set_wall_clock(self, offset_s):
-        time.clock_settime(time.CLOCK_REALTIME, self.get_time() + offset_s)
+def replace_text(path, text):
+    temporary_file = path.with_suffix(f".{os.getpid()}.tmp")
+    temporary_file.write_text(text)
+    temporary_file.replace(path)
 
 
 def fetch_metrics():
@@ -67,7 +66,8 @@ class Node:
     def __init__(self, options):
         self.options = options
         self.process = None
-        self.clock = ReferenceClock(options.state)
+        self.log_start_position = 0
+        self.clock_file = options.state / "clock-offset"
         self.rng = random.Random(f"{options.seed}-{options.node_id}")
         self.data_directory = options.volume / "data"
         self.filler_file = options.volume / "filler"
@@ -79,25 +79,25 @@ class Node:
     def log_event(self, event, **fields):
         with open(self.options.output / "events.jsonl", "a") as log:
             print(
-                json.dumps({"time": self.clock.get_time(), "node": self.options.node_id, "event": event, **fields}),
+                json.dumps({"time": time.time(), "node": self.options.node_id, "event": event, **fields}),
                 file=log,
             )
 
     def write_config(self):
-        voters = ",".join(f"{i}@{host}:9093" for i, host in zip(CONTROLLER_IDS, self.options.controllers.split(",")))
         lines = [
             f"node.id={self.options.node_id}",
             "cluster.id=fault-run",
-            f"controller.quorum.voters={voters}",
+            f"controller.quorum.voters={self.options.voters}",
             f"log.dirs={self.data_directory}",
             f"fault.injection.control.file={self.control_file}",
             "metrics.listener=127.0.0.1:9404",
         ]
         host = self.options.host
-        if self.options.node_id in CONTROLLER_IDS:
+        if self.options.node_id not in BROKER_IDS:
             lines += [
                 "process.roles=controller",
-                "listeners=CONTROLLER://0.0.0.0:9093",
+                f"listeners=CONTROLLER://{host}:9093",
+                "controller.listener.names=CONTROLLER",
                 f"substitute.grace.period.ms={GRACE_PERIOD_S * 1000}",
             ]
         else:
@@ -108,18 +108,21 @@ class Node:
                 "inter.broker.listener.name=INTERNAL",
                 "auto.create.topics.enable=false",
             ]
-            if self.options.racks:
-                lines.append(f"broker.rack=rack-{self.options.node_id}")
-        self.config_file.write_text("\n".join(lines) + "\n")
+        replace_text(self.config_file, "\n".join(lines + self.options.property) + "\n")
 
     def set_injected_fault(self, setting):
-        temporary_file = self.control_file.with_suffix(".tmp")
-        temporary_file.write_text(setting + "\n")
-        temporary_file.replace(self.control_file)
+        replace_text(self.control_file, setting + "\n")
+
+    def set_clock_offset(self, offset_s):
+        replace_text(self.clock_file, f"{offset_s:+}\n")
 
     def start_process(self):
+        environment = {**os.environ, **FAKETIME_ENVIRONMENT, "FAKETIME_TIMESTAMP_FILE": str(self.clock_file)}
         with open(self.options.output / "server.log", "a") as log:
-            self.process = subprocess.Popen([self.options.launcher, "server", self.config_file], stdout=log, stderr=log)
+            self.log_start_position = log.tell()
+            self.process = subprocess.Popen(
+                [self.options.launcher, "server", self.config_file], stdout=log, stderr=log, env=environment
+            )
         self.log_event("start", pid=self.process.pid)
 
     def stop_process(self, signal_number=signal.SIGKILL):
@@ -133,12 +136,18 @@ class Node:
 
     def restart_if_exited(self, last_fault):
         if self.process.poll() is not None:
+            if (
+                b"was removed from the voters"
+                in (self.options.output / "server.log").read_bytes()[self.log_start_position :]
+            ):
+                self.log_event("removed")
+                sys.exit()
             self.log_event("exit", code=self.process.returncode, last_fault=last_fault)
             self.start_process()
 
     def hold_fault(self, kind, length_s):
         """Logs an interval during all of which the fault was in effect."""
-        start_time = self.clock.get_time()
+        start_time = time.time()
         time.sleep(length_s)
         self.log_event("interval", kind=kind, start_time=start_time)
 
@@ -193,8 +202,8 @@ class Node:
                 continue
             fault_time = self.options.start_at + fault.start_s
             marker = self.get_health_marker(index)
-            while self.is_target(fault.targets) and not marker.exists() and self.clock.get_time() < fault_time:
-                self.clock.sleep_until(earliest_time)
+            while self.is_target(fault.targets) and not marker.exists() and time.time() < fault_time:
+                sleep_until(earliest_time)
                 with open(self.options.output / "status.log", "a") as log:
                     if subprocess.run([*command, "30s"], stdout=log, stderr=log, check=False).returncode == 0:
                         marker.touch()
@@ -270,24 +279,25 @@ class Node:
 
     def apply_clock_jumps(self):
         for start_s, end_s, node_id, offset_s in build_clock_schedule(self.options.seed, self.options.duration):
-            if node_id != self.options.node_id:
-                continue
-            if self.clock.get_time() < self.options.start_at + end_s:
-                self.clock.sleep_until(self.options.start_at + start_s)
-                self.clock.set_wall_clock(offset_s)
+            sleep_until(self.options.start_at + start_s)
+            if self.is_target([node_id]) and time.time() < self.options.start_at + end_s:
+                self.set_clock_offset(offset_s)
                 self.log_event("fault", kind="clock-jump", index=start_s, offset_s=offset_s)
-                self.clock.sleep_until(self.options.start_at + end_s)
-            self.clock.set_wall_clock(0)
+                sleep_until(self.options.start_at + end_s)
+                self.set_clock_offset(0)
 
     def is_target(self, targets):
         if targets == [ACTIVE_CONTROLLER]:
             return "\nrunflat_controller_active 1" in fetch_metrics()
-        return self.options.node_id in targets
+        # An added controller takes over the faults of the one that it has replaced.
+        predecessor_file = self.options.state / "schedule-id"
+        return (int(predecessor_file.read_text()) if predecessor_file.exists() else self.options.node_id) in targets
 
     def run_schedule(self):
         self.log_event("boot")
         self.filler_file.unlink(missing_ok=True)
         self.set_injected_fault("")
+        self.set_clock_offset(0)
         self.finish_disk_replacement()
         self.write_config()
         self.start_process()
@@ -298,9 +308,9 @@ class Node:
         last_fault = None
         for index, (start_s, kind, targets, length_s) in enumerate(schedule):
             start_time = self.options.start_at + start_s
-            if start_time < self.clock.get_time() - 2:
+            if start_time < time.time() - 2:
                 continue
-            self.clock.sleep_until(start_time)
+            sleep_until(start_time)
             self.restart_if_exited(last_fault)
             if self.is_target(targets):
                 self.apply_fault(kind, targets, length_s, index)
@@ -314,15 +324,15 @@ class Node:
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--launcher", required=True, help="path of bin/runflat")
-    parser.add_argument("--node-id", type=int, required=True, choices=BROKER_IDS + CONTROLLER_IDS)
+    parser.add_argument("--node-id", type=int, required=True, help="1 to 6 for a broker, from 101 for a controller")
     parser.add_argument("--host", required=True, help="advertised host name")
-    parser.add_argument("--controllers", required=True, help="the three controllers' hosts, comma-separated")
+    parser.add_argument("--voters", required=True, help="101@HOST:9093,102@HOST:9093,103@HOST:9093")
     parser.add_argument(
         "--volume", type=Path, required=True, help="a dedicated file system, which faults fill and wipe"
     )
     parser.add_argument("--state", type=Path, required=True, help="directory on another volume, for the old disk copy")
     parser.add_argument("--output", type=Path, required=True, help="directory for logs, events and counters")
-    parser.add_argument("--racks", action="store_true", help="one rack per broker, which enables follower reads")
+    parser.add_argument("--property", action="append", default=[], metavar="KEY=VALUE", help="a further node setting")
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--start-at", type=float, required=True, help="Unix time of the first fault")
     parser.add_argument("--duration", type=float, required=True, help="seconds with faults")

@@ -26,6 +26,23 @@ def build_reads(sequences):
     return [["read", 12, f"p:{sequence}", 0, offset] for offset, sequence in enumerate(sequences)]
 
 
+def build_committed_reads(values):
+    reads = [["read", 5, f"transactions-writer:{value}", 0, offset] for offset, value in enumerate(values)]
+    return [*reads, ["stable-end", 6, [9], [9]]]
+
+
+def build_transactions(outcomes=("committed", "aborted"), values=("1:0", "1:1"), stable_offset=1):
+    """Each transaction has two records, and both readers agree on values."""
+    events = []
+    for number, outcome in enumerate(outcomes, 1):
+        events += [["begin", 1, number, 2], ["outcome", 2, number, "commit", outcome]]
+    return {
+        "transactions-writer": [*events, ["stable-offset", 3, stable_offset]],
+        "transactions-tail": build_committed_reads(values),
+        "transactions-final": build_committed_reads(values),
+    }
+
+
 def build_histories(stored_sequences=(0, 1, 2)):
     """Three records are acknowledged, and every reader agrees on stored_sequences."""
     offsets = {sequence: stored_sequences.index(sequence) for sequence in stored_sequences}
@@ -35,6 +52,9 @@ def build_histories(stored_sequences=(0, 1, 2)):
         "final": [["log-end", 20, [len(stored_sequences)]], *build_reads(stored_sequences)],
         "tail": build_reads(stored_sequences),
         "member": [["assign", 9, [0]], *build_reads(stored_sequences), ["commit", 13, "g", 0, 2, True, 12.9]],
+        "incremental": [["assign", 9, [0]], *build_reads(stored_sequences), ["commit", 13, "g", 0, 2, True, 12.9]],
+        "settings": [["commit", 1, "s", 0, 1, True, 1], ["commit", 2, "s", 0, 2, True, 2]],
+        **build_transactions(),
         "committer": [
             ["commit", 1, "g", 0, 1, True, 1],
             ["commit", 2, "g", 0, 2, True, 2],
@@ -55,11 +75,12 @@ def build_histories(stored_sequences=(0, 1, 2)):
     }
 
 
-def find_violations(histories, node_events=(), producer_log=""):
+def find_violations(histories, node_events=(), producer_log="", unfinished_name=None):
     with tempfile.TemporaryDirectory() as directory:
         for name, events in histories.items():
+            last_events = [] if name == unfinished_name else [["done", 99]]
             Path(directory, f"{name}.jsonl").write_text(
-                "".join(json.dumps(event) + "\n" for event in [*events, ["done", 99]])
+                "".join(json.dumps(event) + "\n" for event in events + last_events)
             )
         Path(directory, "producer.log").write_text(producer_log)
         checker = HistoryChecker(Path(directory), node_events)
@@ -103,6 +124,11 @@ class HistoryCheckerTest(unittest.TestCase):
             ("LOST_COMMIT", "committer", [["offsets", 4, "g", [[0, 1]]]]),
             ("INVENTED_COMMIT", "committer", [["offsets", 4, "g", [[0, 3]]]]),
             ("LOST_COMMIT", "member", [["assign", 14, [0]], ["read", 15, "p:1", 0, 1]]),
+            ("LOST_COMMIT", "incremental", [["assign", 14, [0]], ["read", 15, "p:1", 0, 1]]),
+            ("OFFSET_REWIND", "incremental", [["assign", 14, [1]], ["read", 15, "p:2", 0, 2]]),
+            ("LOST_COMMIT", "settings", [["offsets", 4, "s", [[0, 1]]]]),
+            ("HANGING_TRANSACTION", "transactions-final", [["stable-end", 7, [8], [9]]]),
+            ("DIFFERENT_COMMITTED_READS", "transactions-tail", [["read", 7, "transactions-writer:2:0", 0, 3]]),
             ("DELETED_RECORD", "churn", [["churn-read", 3, 2, ["1:0"]]]),
             ("DELETED_COMMIT", "churn", [["churn-offset", 3, 2, 1]]),
             ("EMPTY_BROKER_LIST", "metadata", [["broker-count", 2, 0]]),
@@ -134,6 +160,47 @@ class HistoryCheckerTest(unittest.TestCase):
                 histories = build_histories()
                 histories[name] += events
                 self.assertEqual(find_violations(histories), {expected})
+
+    def test_detects_wrong_transactions(self):
+        for expected, outcomes, values, stable_offset in [
+            (set(), ["committed", "unknown"], ["1:0", "1:1"], 1),
+            (set(), ["committed", "unknown"], ["1:0", "1:1", "2:0", "2:1"], 2),
+            ({"PARTIAL_TRANSACTION"}, ["committed", "unknown"], ["1:0", "1:1", "2:0"], 2),
+            ({"PARTIAL_TRANSACTION"}, ["committed"], ["1:1"], 1),
+            ({"ABORTED_READ"}, ["committed", "aborted"], ["1:0", "1:1", "2:0", "2:1"], 2),
+            ({"LOST_TRANSACTION"}, ["committed", "committed"], ["1:0", "1:1"], 1),
+            ({"FENCED_COMMIT"}, ["committed", "committed-after-fencing"], ["1:0", "1:1"], 1),
+            ({"NON_ATOMIC_OFFSET"}, ["committed", "aborted"], ["1:0", "1:1"], 2),
+            ({"NON_ATOMIC_OFFSET"}, ["committed"], ["1:0", "1:1"], -1),
+            ({"DUPLICATE_RECORD"}, ["committed"], ["1:0", "1:1", "1:1"], 1),
+            ({"REORDERED_RECORD"}, ["committed"], ["1:1", "1:0"], 1),
+            ({"INVENTED_RECORD"}, ["committed"], ["1:0", "1:1", "2:0"], 1),
+            ({"NO_TRANSACTION"}, ["aborted"], [], -1),
+        ]:
+            with self.subTest(expected):
+                histories = build_histories() | build_transactions(outcomes, values, stable_offset)
+                self.assertEqual(find_violations(histories), expected)
+
+    def test_accepts_two_owners_only_if_the_first_was_removed(self):
+        for kind, end_time, expected in [("revoke", 14, set()), ("lost", 16, set()), ("revoke", 16, {"TWO_OWNERS"})]:
+            histories = {**build_histories(), "incremental-2": [["assign", 15, [0]], ["revoke", 17, [0]]]}
+            histories["incremental"].append([kind, end_time, [0]])
+            self.assertEqual(find_violations(histories), expected)
+
+    def test_detects_wrong_node_events(self):
+        for expected, event in [
+            (set(), {"event": "comparison", "kind": "WRONG_VOTERS", "actual": [101], "expected": [101]}),
+            ({"WRONG_VOTERS"}, {"event": "comparison", "kind": "WRONG_VOTERS", "actual": [102], "expected": [101]}),
+            ({"NODE_EXITED"}, {"event": "exit", "last_fault": "pause"}),
+            ({"NODE_EXITED"}, {"event": "shutdown-timeout"}),
+        ]:
+            self.assertEqual(find_violations(build_histories(), [event]), expected)
+
+    def test_detects_missing_and_unfinished_histories(self):
+        histories = build_histories()
+        self.assertEqual(find_violations(histories, unfinished_name="tail"), {"UNFINISHED_CLIENT"})
+        del histories["transactions-final"]
+        self.assertEqual(find_violations(histories), {"MISSING_HISTORY"})
 
     def test_detects_stalled_scan(self):
         histories = {**build_histories(), "compaction-scanner-2": [build_scan(11, 71, [], is_complete=False)]}
