@@ -2,6 +2,14 @@
 
 Three were listed as limits. A model that had not written those arguments tried to refute each with a fix.
 
+## Two moves in a row between paused brokers
+
+A tester moved leaders twice within a second, while one broker at a time paused for 0.3 to 0.7 s. A Java producer without idempotence or retries had 188 acknowledged records reordered in 60 s, and none without the pauses.
+
+One gap is shown by a test: a broker that applies two elections in one image never starts its barrier, and forwards at once. Starting the barrier after any skipped epoch made that test pass,
+but the real run still had 239 reordered records, so that change was dropped. The next suspect is a broker that reads a batch before it applies its election, and still counts that connection as ordered from an earlier leadership.
+A Produce request has no leader epoch that would tell it. It is a known issue.
+
 ## A backlog at a leader that returns
 
 A tester's librdkafka producer, above a quota, had 7 s of requests unread at leader A. The leadership went to B, and returned 3 s later. Key 800 was stored after 1395, in 3 of 3 runs, and never without a quota.

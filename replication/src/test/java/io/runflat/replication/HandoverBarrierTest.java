@@ -88,6 +88,23 @@ class HandoverBarrierTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A broker that has not applied its own election forwards without a barrier",
+            withExceptions = AssertionError.class)
+    void firstBatchWaitsOnABrokerThatHasSkippedItsOwnElection() {
+        delayInput();
+        cluster.electLeader(2, List.of(1, 2, 3), 1, 3);
+        electLeader(3);
+        AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
+        cluster.scheduler.runForMs(500);
+        readFirstBatch();
+        cluster.waitForResult(second);
+        cluster.scheduler.runForMs(500);
+
+        assertThat(cluster.getBroker(3).readCommitted()).containsExactly(0L, 1L, 2L);
+    }
+
+    @Test
     void batchDoesNotOvertakeOneThatAClosedReplicaHolds() {
         AppendResult first = holdBatchInClosedReplica();
         AppendResult second = leader.redirectBatch(leader.createBatch(2, NO_PRODUCER_ID, -1, -1), CONNECTION_ID);
