@@ -6,6 +6,10 @@ import java.util.List;
 /**
  * Compares the log starts of a forced election's candidates, since the metadata lacks the deletions of retention and of
  * lost entries.
+ *
+ * <p>In the offsets topic, a trim can depend on a snapshot that the election discards. A replica with a higher log
+ * start than the winner's therefore quarantines its log and copies the leader's, as does one whose last epoch predates
+ * release 0.3.0.
  */
 final class LogStartAdoption {
     private LogStartAdoption() {}

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Hands leadership back to the preferred replicas, on request or in paced batches. A broker's batches start with one
  * unit and grow, because a restarted JVM interprets its produce and fetch code until that is compiled.
+ *
+ * <p>While a broker is unresponsive and not known to have ended, the batches wait up to {@code MAX_DEFERRAL_MS},
+ * because Java producers would stop sending to its successors.
  */
 public final class PreferredElections {
     private static final int MAX_BATCH_UNITS = 50;

@@ -13,7 +13,14 @@ import io.runflat.metadata.PartitionInfo;
 import java.util.List;
 import java.util.Set;
 
-/** Stores the deleted prefixes of partitions, which every later leader applies. */
+/**
+ * Stores the deleted prefixes of partitions, which every later leader applies.
+ *
+ * <p>A deletion covers the records below its offset from leader epochs up to its own, so it spares the offsets that a
+ * later forced election reuses. Each forced election records its winner's position, so a deletion also spares the
+ * records that an earlier election discarded and a later one restores. That position is missing for an election of
+ * release 0.3.0 or in lost metadata.
+ */
 public final class RecordDeletions {
     private final MetadataWriter writer;
 

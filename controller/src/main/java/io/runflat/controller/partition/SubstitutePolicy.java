@@ -29,6 +29,10 @@ import org.slf4j.LoggerFactory;
  * <p>A slot's <em>owner</em> is its permanent substitute, or else its assigned replica. A temporary substitute covers
  * the owner's outage, and a permanent one succeeds an owner that is past the grace period. No decision here affects
  * safety: only the leader changes the ISR or releases a replica that was ever admitted.
+ *
+ * <p>At most one member of a slot is in the ISR. Otherwise a record could be durable only on a replica and its
+ * substitute, and the other replicas could elect a leader without it. For the same reason, a broker is in only one slot
+ * of a partition. A full directory gets no substitute.
  */
 final class SubstitutePolicy {
     private static final Logger LOG = LoggerFactory.getLogger(SubstitutePolicy.class);

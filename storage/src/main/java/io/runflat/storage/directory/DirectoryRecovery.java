@@ -48,6 +48,11 @@ import org.slf4j.LoggerFactory;
  * Opens a directory: loads the checkpoint and replays the WAL. It reads no segment. If anything that was synced is
  * lost, the directory keeps what is readable and gets a new ID; docs/internals/storage.md has the decision table. Runs
  * on the background loop.
+ *
+ * <p>An entry without its last frame is dropped. A damaged checkpoint record loses its log, and a damaged length also
+ * loses all later logs and the WAL. A damaged trailer of a shared file keeps the ID, unless the last frames may have
+ * been overwritten with it. A segment that no log of an undamaged directory lists is deleted once the cluster has
+ * accepted the broker.
  */
 public final class DirectoryRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryRecovery.class);

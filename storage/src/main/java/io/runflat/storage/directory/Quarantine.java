@@ -28,6 +28,11 @@ import org.slf4j.LoggerFactory;
  * Keeps the files that recovery could not attribute to a log, and the records that a forced election discarded, since
  * they may be the last copy. Each directory ID has its own subdirectory. Owned by the background loop, except where
  * noted.
+ *
+ * <p>Discarded records are stored as Kafka record batches, in a file whose name ends with {@code _discarded.log}. The
+ * copy pauses while the disk is nearly full, and retention then deletes only the prefix that the log shares with the
+ * leader. If the leader's epoch history is too short to find that prefix, the whole log is copied. A shared file that a
+ * surviving log refers to stays in place and follows that log's retention.
  */
 final class Quarantine {
     private static final Logger LOGGER = LoggerFactory.getLogger(Quarantine.class);

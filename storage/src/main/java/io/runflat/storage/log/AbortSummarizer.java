@@ -12,6 +12,9 @@ import java.util.Queue;
 /**
  * Bounds the heap of one shard's indexes of aborted transactions, by summarizing the oldest entries of the largest. The
  * limits scale with the directory's memory budget; the comments give them for 1 GiB.
+ *
+ * <p>A {@code read_committed} consumer that reaches a summary first reads its control batches, so that range is read
+ * twice. A lost range in a summary also fails such reads of the summary's earlier offsets.
  */
 final class AbortSummarizer {
     /** Bounds the time of one call. A step passes up to one page. */

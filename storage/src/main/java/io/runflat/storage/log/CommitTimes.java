@@ -11,6 +11,9 @@ import java.util.TreeMap;
 /**
  * Bounds the ages of one log's extents: by the monotonic clock since this process has known them, and by their stored
  * write times, which it derives from that clock. Owned by the shard's event loop.
+ *
+ * <p>A segment whose write time no checkpoint has stored counts from the restart. Storing that time takes up to twice
+ * {@code storage.scrub.interval.ms}.
  */
 final class CommitTimes {
     private final LogState state;

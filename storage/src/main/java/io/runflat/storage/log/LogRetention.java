@@ -6,6 +6,11 @@ import io.runflat.storage.segment.Extent;
 /**
  * Finds the offsets of one log that exceed its retention limits. Sizes and ages are lower bounds that hold on every
  * replica, because all of them delete what the leader finds. Owned by the shard's event loop.
+ *
+ * <p>A segment exceeds {@code retention.bytes} if that many committed bytes follow it. Absent and lost ranges do not
+ * count, nor do ranges that a peer has compacted further, or a partly repaired segment before it is measured. With
+ * {@code compact,delete}, gap batches do not count. Uncompacted records count only if those younger than
+ * {@code min.compaction.lag.ms} alone reach the limit, or a pass has measured what it would leave of them.
  */
 final class LogRetention {
     private final JournaledLog log;

@@ -5,7 +5,15 @@ import io.netty.buffer.ByteBufAllocator;
 import io.runflat.storage.StorageConfig;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** One directory's memory. Any shard may pin all of it; the shards divide the rest equally as cache. Thread-safe. */
+/**
+ * One directory's memory. Any shard may pin all of it; the shards divide the rest equally as cache. Thread-safe.
+ *
+ * <p>Uncommitted data can fill the pinned share of brokers that wait for each other. A follower for which a commit
+ * waits may therefore exceed that share, up to 125% of the budget, and so may a leader that bypasses the WAL. Replicas
+ * outside the ISR stop at half of the pinned share, so that catching up does not degrade the directory. Every
+ * checkpoint copies the uncommitted data, which is therefore also limited to a fifth of the WAL's normal size and to
+ * one second of its sustainable rate.
+ */
 public final class MemoryBudget {
     private final StorageConfig.Memory config;
     private final ByteBufAllocator allocator;
