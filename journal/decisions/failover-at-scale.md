@@ -46,6 +46,20 @@ half of them also with two replies and proposals per request. With the real limi
 **The cost:** a dead follower is superseded later, and a leader's failure before that leaves its partition offline. With a fixed window and fixed slices, a rack's 333,000 deferred changes at 200,000
 partitions ran at 6,000 per second. Both now double while work waits, up to 1,024 and 8,000. The resulting delay was not measured on a machine with spare CPU.
 
+## Result
+
+An otherwise idle machine of 32 cores ran the two commits alternately, each with three clusters of 50,000 partitions at once, one per fault and on 10 cores of its own. The later commit also has other changes of that day.
+
+| Seconds until the last partition is written | `7fb4efb1` | `41dedf95` | Target |
+|---|---|---|---|
+| Broker kill | 2.4, 3.1, 2.2 | 1.2, 1.3, 1.3 | 0.5 |
+| Kill of a rack and the active controller | 7.3, 7.4, 7.2 | 3.8, 4.2, 4.2 | 2 |
+| Full restart | 29, 34, 31 | 29, 27, 28 | 15 |
+| The same, until every node is serving | 18, 23, 22 | 14, 16, 17 | |
+
+**All three targets are missed.** With 200,000 partitions, one run on the busy machine took 5.2 s for a broker and 11.4 s for a rack, before the windows grew and the requests were bounded.
+A second one, with those changes, got about 2 of its 10 cores and gave no usable figure. Three brokers with 320 partitions took 241 to 410 ms in six runs on the busy machine, with an idempotent probe and no baseline.
+
 ## Without a gain
 
 | Tried | Result |
@@ -64,7 +78,7 @@ Two such records were on the election's path, and now have explicit methods.
 - **One controller loop** handles a rack's 33,000 replies in 0.5 s.
 - **A restart is bound by CPU:** 270 CPU-seconds for 50,000 partitions, of which the compilers take 120 and the probe's 150,000 writes an estimated 30. Each partition changes five to six times, since the fencing and
   each replica's registration are separate decisions. With 200,000 partitions, heaps of 1.2 GB and a load average of 80, 94% were written after the probe's limit of 90 s, before the requests were bounded.
-- **Heap: unchanged at 5.2 KiB per replica.** It has over 100 objects, and no class has over 7%. About 0.3 KiB are the metadata of four partitions, 0.5 the chunk with its one record, and 0.8 the admission of appends. 2 KiB still needs closed logs.
+- **Heap: not reduced, at 5.3 KiB per replica.** It has over 100 objects, and no class has over 7%. About 0.3 KiB are the metadata of four partitions, 0.5 the chunk with its one record, and 0.8 the admission of appends. 2 KiB still needs closed logs.
 - **Idle CPU: unchanged.** With 300 replicas it is the [peer probes](probe-rate.md). With 12,500, the scans for retention, producer counts and stalled commits add to it every second.
 - **A small cluster** spends 35 to 95 ms in the first fencing, mostly on its substitutes, and 34 ms in the high watermark lease. Moving that wait is a change of a safety rule.
 
