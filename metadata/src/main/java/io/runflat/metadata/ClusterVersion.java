@@ -2,7 +2,14 @@ package io.runflat.metadata;
 
 import io.runflat.common.Release;
 
-/** The levels of behavior that every node of a cluster supports. Each node states its highest one in the handshake. */
+/**
+ * The levels of behavior that every node of a cluster supports. Each node states its highest one in the handshake.
+ *
+ * <p>A node must work with those of the previous release. Optional fields may be appended to a metadata record, since
+ * an older reader skips them. The format version of entries and snapshots is the cluster version, so a new record type
+ * or enum constant is written only once all nodes are upgraded. A node applies no part of a newer format: a controller
+ * exits, and a broker keeps its last metadata and logs the reason.
+ */
 public final class ClusterVersion {
     /** The version of stored metadata that has no {@link MetadataRecord.ClusterVersionChange}. */
     public static final int INITIAL = 1;

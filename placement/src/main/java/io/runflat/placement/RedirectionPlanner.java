@@ -7,6 +7,11 @@ import java.util.List;
 /**
  * Changes the running moves that cannot or must not complete. It prefers to cancel one, because only that deletes the
  * partial copy. A later plan then moves the replica again if that is still necessary.
+ *
+ * <p>If a destination is fenced or its directory fails, a drain gets another one, unless that adds a rack conflict. In
+ * that case, and in a rebalance, the move waits until the command is repeated or {@code substitute.grace.period.ms}
+ * ends. A move without a request is cancelled, or else redirected like a drain. A copy for balance is also cancelled
+ * once a load report shows a producer without idempotence, unless it repairs a rack conflict.
  */
 final class RedirectionPlanner {
     private final ClusterModel model;

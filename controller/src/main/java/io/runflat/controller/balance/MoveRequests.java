@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The requested drains and rebalance. They are dynamic settings, so they outlive the command and the controller. Each
  * is deleted when it is complete, and their common options with the last one.
+ *
+ * <p>A request is {@code drain.enable} or {@code rebalance.enable}. The options are
+ * {@code reassignment.throttled.rate}, {@code reassignment.max.moves.per.broker} and {@code reassignment.lost.brokers}.
  */
 final class MoveRequests {
     private static final Logger LOG = LoggerFactory.getLogger(MoveRequests.class);

@@ -7,6 +7,10 @@ import io.runflat.metadata.security.QuotaKey;
  * The balance of one quota. A mute paces the requests of established connections, but not a connection's first request
  * or the input of a closed one. During a deficit, each of these two classes is entitled to half of the rate.
  * Thread-safe.
+ *
+ * <p>With {@code acks=0}, a first Produce request or one of a closed connection is charged at once, and runs when the
+ * earlier charges are repaid. Together with the half of open connections, the total can reach 1.5 times the rate until
+ * then. Later requests repay the excess.
  */
 final class QuotaBucket {
     private static final double GUARANTEED_RATE_FRACTION = 0.5;

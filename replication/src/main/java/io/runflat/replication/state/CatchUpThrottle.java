@@ -7,6 +7,10 @@ import io.runflat.metadata.BrokerSetting;
 
 /**
  * An operator's rate for one direction of a broker's throttled catch-up and backfill. All shards share it. Thread-safe.
+ *
+ * <p>A replica is throttled if {@code follower.replication.throttled.replicas} names it or
+ * {@code leader.replication.throttled.replicas} names its leader. Both rates then apply, after a first burst of about 1
+ * MiB per connection.
  */
 public final class CatchUpThrottle {
     private static final double BURST_SECONDS = 0.1;

@@ -25,7 +25,13 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** A node's validated security settings, with its keys and certificates loaded. */
+/**
+ * A node's validated security settings, with its keys and certificates loaded.
+ *
+ * <p>A broker connects to its peers with the settings of the inter-broker listener, and to the controllers with those
+ * of the first name in {@code controller.listener.names}. A controller uses the settings of its listener for all
+ * connections. No other listener accepts internal RPC.
+ */
 public final class NodeSecurity {
 
     private final SettingValues values;

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Produces {@code overview.json} on its own thread, and only on request. All viewers share one collection, so their
  * number does not change the load on the cluster. Thread-safe.
+ *
+ * <p>It queries the brokers at most once per second. It reads the lag every 10 to 60 s, from at most 250,000 offsets
+ * per broker and 1,000,000 in all. The format of the result may change in any release.
  */
 public final class OverviewCollector {
     private static final Gson JSON = new GsonBuilder().serializeNulls().create();

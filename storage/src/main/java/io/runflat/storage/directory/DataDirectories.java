@@ -18,7 +18,13 @@ import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The entry point of the storage module. */
+/**
+ * The entry point of the storage module.
+ *
+ * <p>A directory is failed from the start if it does not open, cannot write its identity for 15 s, or makes no progress
+ * for 15 s while another is open. It is then identified by its index in {@code log.dirs}. If a directory returns after
+ * its replicas were rebuilt elsewhere, its copies are deleted once those are complete and in sync.
+ */
 public final class DataDirectories {
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectories.class);
     private static final long RETRY_DELAY_MS = 2_000;

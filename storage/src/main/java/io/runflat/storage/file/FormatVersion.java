@@ -3,7 +3,11 @@ package io.runflat.storage.file;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** The format versions of a data directory's files. A release writes {@link #CURRENT} and reads all earlier ones. */
+/**
+ * The format versions of a data directory's files. A release writes {@link #CURRENT} and reads all earlier ones.
+ *
+ * <p>That includes backups. A node neither opens nor changes a directory of a newer version.
+ */
 public final class FormatVersion {
     public static final int FIRST = 1;
     /** The last version whose segments have no trailers. */

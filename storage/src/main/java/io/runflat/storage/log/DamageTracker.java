@@ -22,7 +22,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
-/** Records what reads, the scrub and repairs find in one log. Owned by the shard's event loop. */
+/**
+ * Records what reads, the scrub and repairs find in one log. Owned by the shard's event loop.
+ *
+ * <p>A corrupt range extends to the next index entry. Above 1,024 ranges in a log, the nearest ones are merged.
+ */
 final class DamageTracker implements LogDamage {
     private static final Logger LOGGER = LoggerFactory.getLogger(DamageTracker.class);
     /** A corrupt range is read again at most this often, which finds a file that was restored. */

@@ -18,6 +18,12 @@ import org.slf4j.LoggerFactory;
 /**
  * Verifies the frames that a recovery would replay, and reports the first corrupt one. The next checkpoint is the
  * repair. Owned by the background loop, which also frees WAL files, so no file is recycled during a step.
+ *
+ * <p>It runs in the last tenth of {@code storage.scrub.interval.ms}, so a busy directory supersedes most frames without
+ * reading them. A corrupt frame counts as {@code wal_corruption} in {@code runflat_storage_damage_total}. The periodic
+ * checkpoint also runs while the directory is idle or the scrub is disabled. It follows a check for missing and short
+ * WAL files, which are replaced and count as {@code wal_file_missing}. The deletion of the file that is being written
+ * fails the directory.
  */
 public final class WalScrubber {
     private static final Logger LOGGER = LoggerFactory.getLogger(WalScrubber.class);
