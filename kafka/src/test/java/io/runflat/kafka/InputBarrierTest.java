@@ -50,6 +50,24 @@ class InputBarrierTest extends ProduceFixture {
         assertThat(result).hasValue(1 + MAX_REQUEST_COUNT + 10);
     }
 
+    /** The held batch may wait for the broker that has requested this barrier. */
+    @Test
+    void dispatchesTheRequestsOfAConnectionWhoseCloseWaitsForAHeldBatch() {
+        partition.forwardsBatches = true;
+        produceBatch(createBatch(1));
+        partition.autoCommit = false;
+        client.sendRequest(createProduce(topic, createBatch(1)), 13);
+        broker.scheduler.runForMs(500);
+        client.sendRequest(createProduce(topic, createBatch(1)), 13);
+        broker.scheduler.runForMs(500);
+        assertThat(partition.batches).hasSize(3);
+
+        AtomicInteger result = startBarrier(Set.of(partition.lastClient));
+        broker.scheduler.runForMs(100);
+
+        assertThat(result).hasValue(4);
+    }
+
     @Test
     void doesNotWaitForTheRestOfARequest() {
         client.sendBytes(Arrays.copyOf(client.encodeRequest(createProduce(topic, createBatch(2)), 13), 30));

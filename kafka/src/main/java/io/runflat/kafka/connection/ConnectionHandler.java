@@ -165,8 +165,12 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
         if (connection.isClosed() || connection.getArrivals().hasFrameFromAfter(timeNanos)) {
             return false;
         }
+        boolean isProducer = producers.contains(connection.getActivity());
+        if (isProducer && frames.getQueuedBytes() > 0 && metadataRefreshTrigger.admitAwaitedRequests()) {
+            resumeDispatching();
+        }
         return turnScheduled
-                || (producers.contains(connection.getActivity())
+                || (isProducer
                         && (frames.getQueuedBytes() > 0
                                 || !dispatcher.isIdle()
                                 || !connection.wasSocketEmptyAfter(timeNanos)));
@@ -263,6 +267,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
             }
             dispatcher.addFrame(frame);
         }
+        metadataRefreshTrigger.onTurnEnded();
         frames.compactInputs();
         dispatcher.compactPendingFrame();
         if (connection.isDraining() && dispatcher.isIdle()) {

@@ -47,6 +47,11 @@ public final class MetadataRefreshTrigger {
     private boolean hasProduced;
     private boolean closing;
 
+    /** Whether the lingering close only makes a forwarded producer refresh its metadata. */
+    private boolean closesForRefresh;
+
+    private boolean isAwaitedByBarrier;
+
     MetadataRefreshTrigger(ClientConnection connection, ResponseQueue responses, LingeringClose lingeringClose) {
         this.lingeringClose = lingeringClose;
         this.connection = connection;
@@ -77,7 +82,20 @@ public final class MetadataRefreshTrigger {
 
     /** While this is true no request starts, so the client's retries duplicate nothing. */
     boolean isClosing() {
-        return closing || lingeringClose.blocksRequests();
+        return closing || (lingeringClose.blocksRequests() && !isAwaitedByBarrier);
+    }
+
+    /**
+     * Lets the queued requests start although the close has begun, and returns whether it did. The close waits for the
+     * held batches of this connection, which may wait for the broker whose {@link InputBarrier} awaits these requests.
+     */
+    boolean admitAwaitedRequests() {
+        isAwaitedByBarrier = closesForRefresh && lingeringClose.blocksRequests();
+        return isAwaitedByBarrier;
+    }
+
+    void onTurnEnded() {
+        isAwaitedByBarrier = false;
     }
 
     /**
@@ -156,6 +174,7 @@ public final class MetadataRefreshTrigger {
             loop.scheduleMs(POLL_INTERVAL_MS, this::closeAfterBacklog);
         } else {
             CodeProbes.recordHit("kafka.forwarded_producer_closed");
+            closesForRefresh = !lingeringClose.isStarted();
             var _ = lingeringClose.start(true);
         }
     }
