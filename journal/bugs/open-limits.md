@@ -1,7 +1,7 @@
 # Open bugs that need a change of design
 
 **Found by** models, in fault runs and by reading. Each test is expected to fail. The fixes below were considered, and none was built.
-The other [known issues](../../README.md#known-issues) have entries of their own.
+The other [known issues](../../docs/known-issues.md) have entries of their own.
 
 | Bug | Test | Why it is open |
 |---|---|---|
