@@ -11,6 +11,11 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  *
  * <p>Only coordinators ask for admission: a follower must apply whatever is committed.
+ *
+ * <p>At the limit, JoinGroup gets {@code GROUP_MAX_SIZE_REACHED}, SyncGroup {@code MESSAGE_TOO_LARGE} and OffsetCommit
+ * {@code INVALID_COMMIT_OFFSET_SIZE}. Heartbeats, deletions and new values for existing offsets work at the limit, also
+ * beside a refused partition; longer metadata may use a further quarter. A follower applies what its leaders admitted,
+ * so it can exceed the limit if its partitions hold more than theirs.
  */
 public final class GroupMemory {
     private static final Logger LOG = LoggerFactory.getLogger(GroupMemory.class);

@@ -11,6 +11,23 @@ import java.util.SequencedMap;
 /**
  * Directs one connection's fetches to replicas in its {@code client.rack}. Shards that read in parallel may call
  * {@link #selectFollower}.
+ *
+ * <p>The fetch errors of a consumer with a rack carry no leader hint, so it finds a new leader through Metadata. If its
+ * request has the current leader epoch, a broker that cannot serve it answers without an error and names the leader as
+ * the preferred replica. A client without epochs first gets {@code NOT_LEADER_OR_FOLLOWER}, unless it has read from
+ * that broker as a follower.
+ *
+ * <ul>
+ *   <li>The leader redirects the consumer to a healthy, complete ISR member that lags by at most 50 ms, and from then
+ *       on sends that follower each high watermark at once.
+ *   <li>The follower serves only what it knows to be committed, and only while it has a stream from the leader and a
+ *       lease from the controller.
+ *   <li>It reports the end of the log only once the leader has confirmed its high watermark after the request, and it
+ *       has received that. This takes one round trip, or two if the leader is idle. Without quorum commit, a new lease
+ *       suffices too. Otherwise the high watermark is -1.
+ *   <li>It never answers {@code OFFSET_OUT_OF_RANGE}. In any doubt it sends the client to the leader, which serves that
+ *       partition itself until 10 s after its last redirect.
+ * </ul>
  */
 final class RackRouter {
     /** A client that returns within this time could not read from the follower, so the leader serves it meanwhile. */

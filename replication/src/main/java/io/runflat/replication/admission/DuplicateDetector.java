@@ -28,7 +28,51 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
-/** Decides by the sequences of a batch, and by searches of the log, whether it is new, a retry or out of order. */
+/**
+ * Decides by the sequences of a batch, and by searches of the log, whether it is new, a retry or out of order.
+ *
+ * <p>The results for an idempotent producer's batch:
+ *
+ * <ul>
+ *   <li>It is next in sequence, or starts a producer or an epoch at 0: appended.
+ *   <li>It repeats one of the last five, with the same keys, values and headers: its original offset and
+ *       {@code LogAppendTime}, once that is committed.
+ *   <li>It repeats an older one, with the same bytes and timestamps: the same. The leader searches its log, reading at
+ *       most 1 GiB.
+ *   <li>It repeats one of the last five, whose original has been deleted, compacted or lost: the same, if the checksum
+ *       is the same.
+ *   <li>It repeats one that was among the last five at an election, and has been removed likewise: for the Java client
+ *       the same, for 15 minutes after its next batch and on any later leader.
+ *   <li>It repeats another older one, which has been removed likewise: for the Java client
+ *       {@code DUPLICATE_SEQUENCE_NUMBER} once the log end is committed, which it reports as a success without an
+ *       offset. It never reuses a sequence within an epoch.
+ *   <li>It is the retry of an expired producer: the same, if a search of at most 1 GiB finds it. The search starts at
+ *       the batch's timestamp and ends at the last offset of any expired producer.
+ *   <li>It is such a retry, and the search finds only later batches of that producer: as for a removed older batch.
+ *       After a later producer epoch, {@code INVALID_PRODUCER_EPOCH}.
+ *   <li>It violates the topic's limit of size or timestamps, or lacks a required key: that error, unless it is a retry
+ *       by the cases above.
+ *   <li>It repeats a sequence with other content, or its original cannot be found:
+ *       {@code OUT_OF_ORDER_SEQUENCE_NUMBER}.
+ *   <li>It starts a producer on a topic at its limit: the retriable {@code THROTTLING_QUOTA_EXCEEDED}, or
+ *       {@code NOT_ENOUGH_REPLICAS} before Produce version 11.
+ *   <li>It has an older producer epoch: {@code INVALID_PRODUCER_EPOCH}.
+ *   <li>It repeats a sequence with another base timestamp, and either that is 0 and has a successor, or the client is
+ *       Java, librdkafka, kafka-python or franz-go: {@code OUT_OF_ORDER_SEQUENCE_NUMBER}: the client has restarted its
+ *       sequences.
+ *   <li>It continues an expired producer's last batch: appended, if the log has at most 16 MiB below the last offset of
+ *       any expired producer.
+ *   <li>It is out of sequence, and is the oldest of an unknown producer whose state can be lost: appended, unless the
+ *       search finds it or a later batch.
+ *   <li>It is out of sequence, and has been the oldest of any other producer for 2 s:
+ *       {@code OUT_OF_ORDER_SEQUENCE_NUMBER}, if the leader has a read lease.
+ *   <li>It is out of sequence otherwise: the retriable {@code NOT_LEADER_OR_FOLLOWER}.
+ * </ul>
+ *
+ * <p>A batch counts as its producer's oldest at its third attempt on one connection and in one leader epoch, with no
+ * earlier batch in between. For any other batch, a sequence error would make librdkafka store batches twice, and a
+ * success would make it report the missing ones as delivered.
+ */
 public final class DuplicateDetector {
     /**
      * The second attempt would suffice, but librdkafka's threads can send a batch ahead of a retry when a leader

@@ -9,6 +9,22 @@ import io.runflat.storage.TransactionalProducer;
 /**
  * Tells whether a partition may lack the row of a producer that has had batches acknowledged under its name. Otherwise
  * an unknown producer is new to it, and must start at sequence 0.
+ *
+ * <p>A partition can have lost a producer's state in these cases. Otherwise an unknown producer must start at sequence
+ * 0.
+ *
+ * <ul>
+ *   <li>The producer's ID lies between the lowest and the highest ID that the replica has expired.
+ *   <li>The topic's name was among the last 10,000 deleted ones, and the ID was allocated before the topic's creation.
+ *       Each broker allocates up to 2,000 IDs in advance. For a topic of cluster version 3, any ID counts.
+ *   <li>The partition has had a forced election or an accepted loss of metadata.
+ *   <li>The ID is from Kafka. For a topic of cluster version 4, it may also be from another cluster or from before an
+ *       accepted loss.
+ *   <li>The topic predates cluster version 3.
+ * </ul>
+ *
+ * <p>Each cluster's producer IDs start at a random value above 2^61, so they do not collide with those of Kafka or of
+ * another cluster.
  */
 final class ProducerStateLoss {
     /** More than a cluster allocates, and at most what an accepted loss of metadata skips. */

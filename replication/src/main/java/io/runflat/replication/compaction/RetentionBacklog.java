@@ -15,6 +15,31 @@ import org.jspecify.annotations.Nullable;
  * new leader starts from its log end, since its segments need not match those that the previous leader could compact.
  * Retention uses no size that omits any of these keys. If no pass can map them all, a measurement reads them instead.
  * Owned by the shard's event loop.
+ *
+ * <p>After a full key map, the backlog is all that the pass could have compacted. After an election, a restart or a
+ * change of the topic's settings, it extends to the log end at that time. Those passes ignore the dirty ratio while the
+ * log exceeds the limit.
+ *
+ * <p>No pass can apply keys that are within {@code min.compaction.lag.ms}, uncommitted, or unflushed while writes fail.
+ * Until one can, the leader measures instead, once and without a write: it reads all keys up to the log end, and
+ * deletes only the segments that are followed by {@code retention.bytes} of flushed records that those keys leave. That
+ * takes up to three reads of the log, and more if its keys exceed the map.
+ *
+ * <p>A log above the limit lags if its uncompacted bytes reach half of the limit plus {@code segment.bytes}, and any
+ * log with uncompacted segments or expired tombstones lags while its directory is full. While a broker has such a log:
+ *
+ * <ul>
+ *   <li>Its passes do not wait for the background budget.
+ *   <li>A leader's pass first measures its output, newest range first. Retention deletes the ranges beyond the limit
+ *       without a rewrite. If the keys exceed the map, each pass measures one more map of them, and reads the later
+ *       ranges again.
+ *   <li>On a full directory, a pass replaces one range at a time, within half of the reserve. The output for large
+ *       batches may wait for their copies. A pass skips a range whose output does not fit.
+ *   <li>A larger segment can be from before the topic was compacted, from an earlier release or from a larger volume.
+ *       If its output does not fit, it is replaced in parts, last first, and its file is truncated after each. A part
+ *       that loses no record is copied too. Truncation frees no shared file, so a segment with large batches in those
+ *       is skipped. So is one whose file the broker may not write.
+ * </ul>
  */
 final class RetentionBacklog {
     private static final long UNKNOWN_OFFSET = Long.MAX_VALUE;

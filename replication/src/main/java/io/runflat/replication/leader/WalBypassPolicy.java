@@ -10,6 +10,29 @@ import io.runflat.storage.WalBypass;
  * commit rule puts each later batch on the disks of k followers, and the leader may drop it. spec/bypass.h models this.
  *
  * <p>A bypass starts only once the memory is short, since it leaves one copy less until the backfill.
+ *
+ * <ul>
+ *   <li>Start, when a batch finds no memory, the directory is degraded, k followers in the ISR have healthy disks, and
+ *       no reassignment runs. Never in the offsets topic. New batches stay out of the WAL and use the memory reserve.
+ *       The leader proposes to record itself as incomplete.
+ *   <li>Drop, when the metadata has that record. Each buffer of committed batches becomes an absent range. The cold
+ *       cache keeps it for consumers near the log end. Buffers that still receive appends stay, within an eighth of the
+ *       budget.
+ *   <li>End, when the directory is healthy, another condition of the start no longer holds, or the leader resigns. The
+ *       WAL gets a skip to the high watermark, and the uncommitted batches. The backfill starts, and the leader stays
+ *       during it.
+ * </ul>
+ *
+ * <p>The model has a counterexample for each of these rules:
+ *
+ * <ul>
+ *   <li>The leader's durable offset includes no bypassed batch before its WAL entry. Otherwise it counts as a copy, and
+ *       one follower's disk commits the batch.
+ *   <li>It drops only committed batches. Otherwise its skip counts as a copy of a record that it lacks.
+ *   <li>It drops no batch that has a WAL entry. Otherwise it discards one of a record's two copies.
+ *   <li>It counts as incomplete from the start of the bypass, and drops only once the metadata says so and no proposal
+ *       is open. Otherwise the metadata shows a replica with absent ranges as complete.
+ * </ul>
  */
 final class WalBypassPolicy {
     private final ReplicaState replica;
