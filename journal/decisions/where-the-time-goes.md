@@ -183,3 +183,11 @@ A slow broker needs one of six tokens, so most of the 13 brokers that led nothin
 - **Demotions do not feed this delay, but the wrong brokers got them.** All six tokens went within a minute, in one run within 7 s, to brokers that were late for 3 to 8% of the time. The starved ones came later and kept their leaderships. See [demotion](demotion.md#tokens-on-a-large-cluster).
 
 Next question: with further tokens kept for severe outliers, are the starved brokers demoted, and does the whole job with its replay and a retention fit these machines?
+
+### The whole job, first attempt
+
+`69fbceeb` ran for 200 s on new machines, with a backlog of 200 GB and a retention of 170 s. **It has no usable latency:** 33 brokers' disks of 24 GB filled 10 s into the replay, because writing the backlog took longer than planned. They refused writes for 40 s.
+All 40 load machines verified their records without a violation. These hosts were also worse: the relay had a p50 of 41 ms and a p99 of 9,200, and a tenth of the brokers lost over 3.3 cores.
+It showed that [placement skipped demoted brokers](demotion.md#tokens-on-a-large-cluster), and that retention flooded the new audit log. Both are fixed.
+
+Last questions, for the final code: what does the whole job do for 10 minutes, with JSON records that brokers compress on disk so that it fits? And do 60 brokers keep every promise under random faults?
