@@ -15,6 +15,8 @@ import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Small batches stay in their WAL files during a deferral, and are sorted into copy files afterwards. */
 final class SegmentSorterTest {
@@ -72,6 +74,7 @@ final class SegmentSorterTest {
         readBytes.set(0);
         assertAllBatches();
         assertThat(readBytes).hasValue(0);
+        assertThat(storage.directory.getDamagedPartitions()).isEmpty();
     }
 
     @Test
@@ -197,6 +200,35 @@ final class SegmentSorterTest {
             }
         }
         assertThat(failedCount).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void sortReportsExactlyTheUnreadableBatches(boolean isFileMissing) throws IOException {
+        writeLogs(_ -> {});
+        storage.config = storage.config.withScrub(StorageConfig.Scrub.DISABLED);
+        Path sharedFile = storage.listFiles(".data").get(2);
+        if (isFileMissing) {
+            storage.fileSystem.deleteIfExists(sharedFile);
+            storage.fileSystem.syncDirectory(sharedFile.getParent());
+        } else {
+            storage.fileSystem.corruptByte(sharedFile, 400);
+        }
+
+        restartWithoutDeferral();
+        storage.scheduler.runForMs(2_000);
+
+        assertThat(storage.directory.getUnsortedBytes()).isZero();
+        assertThat(storage.directory.getDamagedPartitions()).isNotEmpty();
+        for (int index = 0; index < LOG_COUNT; index++) {
+            PartitionLog log = storage.findLog(index);
+            for (TestBatch batch : batchesByLog.get(index)) {
+                OffsetRange range = log.getDamage().findCorruptRange(batch.baseOffset());
+                boolean isReported = range != null && range.containsOffset(batch.baseOffset());
+                assertThat(storage.readOnce(log, batch.baseOffset(), 1, Unpooled.buffer()))
+                        .isEqualTo(isReported ? ReadStatus.FAILED : ReadStatus.OK);
+            }
+        }
     }
 
     /** The first and the truncated batch share one WAL entry. */

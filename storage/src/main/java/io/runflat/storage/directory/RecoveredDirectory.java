@@ -19,6 +19,7 @@ import io.runflat.storage.io.IoTask;
 import io.runflat.storage.io.MonitoredLoop;
 import io.runflat.storage.log.DirectoryServices;
 import io.runflat.storage.log.ShardLogStore;
+import io.runflat.storage.segment.CorruptionListener;
 import io.runflat.storage.segment.SegmentCopier;
 import io.runflat.storage.segment.SegmentSorter;
 import io.runflat.storage.wal.SharedFilePreparer;
@@ -98,10 +99,20 @@ final class RecoveredDirectory implements DataDirectory {
                 new SharedFilePreparer(context, services.walFiles(), identity.walSalt(), this::recordSharedEndIndex);
         this.walFileChecker =
                 new WalFileChecker(context, services.walFiles(), sharedFilePreparer, this::recordWalFileCount);
+        CorruptionListener corruptionListener =
+                (segment, range) -> stores.forEach(store -> store.reportCorruption(segment, range));
         this.segmentSorter = new SegmentSorter(
-                context, services.segmentFiles(), services.segmentWriter(), monitor.getMemoryBudget());
-        this.segmentCopier =
-                new SegmentCopier(context, services.segmentFiles(), services.segmentWriter(), segmentSorter::isSorting);
+                context,
+                services.segmentFiles(),
+                services.segmentWriter(),
+                monitor.getMemoryBudget(),
+                corruptionListener);
+        this.segmentCopier = new SegmentCopier(
+                context,
+                services.segmentFiles(),
+                services.segmentWriter(),
+                segmentSorter::isSorting,
+                corruptionListener);
         this.walScrubber = new WalScrubber(
                 context,
                 services.walFiles(),

@@ -13,6 +13,7 @@ import io.runflat.storage.history.BatchSequence;
 import io.runflat.storage.segment.Extent;
 import io.runflat.storage.segment.IndexEntry;
 import io.runflat.storage.segment.ReadResult;
+import io.runflat.storage.segment.Segment;
 import io.runflat.storage.segment.SegmentQuery;
 import java.util.List;
 import java.util.Objects;
@@ -186,6 +187,15 @@ final class DamageTracker implements LogDamage {
                 handler.accept(result);
             }
         });
+    }
+
+    /** Ignores the offsets of {@code range} that {@code segment} no longer provides. */
+    void recordSegmentCorruption(Segment segment, ReadResult.Corrupt range) {
+        for (Extent extent : List.copyOf(state.extents.listExtents(range.startOffset(), range.endOffset()))) {
+            if (extent.isHeld() && extent.segment().id() == segment.id()) {
+                recordCorruption(extent, range);
+            }
+        }
     }
 
     void recordCorruption(Extent extent, ReadResult.Corrupt range) {

@@ -15,6 +15,8 @@ import io.runflat.storage.WorkClass;
 import io.runflat.storage.io.DelayProbe;
 import io.runflat.storage.io.DirectoryIoStatus;
 import io.runflat.storage.memory.ShardMemory;
+import io.runflat.storage.segment.ReadResult;
+import io.runflat.storage.segment.Segment;
 import io.runflat.storage.wal.WalSubmitter;
 import java.util.Collection;
 import java.util.Iterator;
@@ -217,6 +219,16 @@ public final class ShardLogStore implements LogStore {
             closed.complete(null);
         });
         return closed;
+    }
+
+    /** Ignores a {@code segment} that no log of this shard uses. Thread-safe. */
+    public void reportCorruption(Segment segment, ReadResult.Corrupt range) {
+        shard.loop.execute(() -> {
+            WalBackedLog log = logs.get(segment.partitionId());
+            if (log != null && !log.core.isClosed() && !status.isStopped()) {
+                log.damage.recordSegmentCorruption(segment, range);
+            }
+        });
     }
 
     private WalBackedLog addLog(LogState state) {

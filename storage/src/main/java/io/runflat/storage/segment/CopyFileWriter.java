@@ -1,5 +1,6 @@
 package io.runflat.storage.segment;
 
+import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
@@ -11,6 +12,8 @@ import io.runflat.storage.io.DirectoryContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,7 @@ final class CopyFileWriter {
     private final SegmentWriter writer;
     private final Segment segment;
     private final Path temporaryPath;
+    private final CorruptionListener corruptionListener;
     private IndexEntry cursor;
     private SharedRange nextRange;
     private long endPosition;
@@ -37,12 +41,18 @@ final class CopyFileWriter {
     private ByteBuffer partialBlock = ByteBuffer.allocate(0);
 
     CopyFileWriter(
-            DirectoryContext context, SegmentFiles files, SegmentWriter writer, Segment segment, Path temporaryPath) {
+            DirectoryContext context,
+            SegmentFiles files,
+            SegmentWriter writer,
+            Segment segment,
+            Path temporaryPath,
+            CorruptionListener corruptionListener) {
         this.context = context;
         this.files = files;
         this.writer = writer;
         this.segment = segment;
         this.temporaryPath = temporaryPath;
+        this.corruptionListener = corruptionListener;
         this.cursor = IndexEntry.createFirstEntry(segment);
         this.nextRange = new SharedRange(segment.firstSharedIndex(), 0, 0);
     }
@@ -67,10 +77,11 @@ final class CopyFileWriter {
 
     /**
      * Runs one step. With a {@code window}, it ends at the first batch outside of it; otherwise it reads each batch.
-     * Corrupt data is skipped; a read reports it and has it repaired.
+     * Corrupt and missing batches are reported for repair, and do not stop the copy.
      */
     void copyBatches(@Nullable SharedFileWindow window, ReadBuffer readBuffer, IntConsumer onWrite) throws IOException {
         int ioBytes = context.config().segments().ioBytes();
+        List<ReadResult.Corrupt> corruptRanges = new ArrayList<>();
         try (FileHandle file = context.fileSystem().openFile(temporaryPath, OpenMode.DIRECT_WRITE);
                 SegmentScanner scanner =
                         new SegmentScanner(context, Extent.coverSegment(segment), NO_EPOCHS, readBuffer, ioBytes)) {
@@ -80,7 +91,7 @@ final class CopyFileWriter {
             int scannedBytes = 0;
             while (scannedBytes < ioBytes && !scanner.isAtEnd() && !scanner.hasReachedReadLimit()) {
                 if (!scanner.decodeNextBatch(true)) {
-                    cursor = scanner.findEndOfCorruption();
+                    skipCorruption(scanner, corruptRanges);
                     break;
                 }
                 scannedBytes += scanner.getBatchBytes();
@@ -92,8 +103,11 @@ final class CopyFileWriter {
                     }
                     ByteBuffer batch = window != null ? window.findBatch(nextRange) : readBatch(scanner);
                     if (batch == null && window == null) {
-                        cursor = scanner.findEndOfCorruption();
+                        skipCorruption(scanner, corruptRanges);
                         break;
+                    }
+                    if (window != null && !isIntactBatch(batch, reference)) {
+                        addCorruptRange(corruptRanges, reference.baseOffset(), reference.endOffset());
                     }
                     if (batch != null) {
                         output.padTo(reference.copyPosition(), Segment.PADDING);
@@ -106,6 +120,24 @@ final class CopyFileWriter {
             partialBlock = output.copyPartialBlock();
             output.finishWriting(Segment.PADDING);
         }
+        corruptRanges.forEach(range -> corruptionListener.reportCorruption(segment, range));
+    }
+
+    private void skipCorruption(SegmentScanner scanner, List<ReadResult.Corrupt> corruptRanges) throws IOException {
+        long startOffset = cursor.offset();
+        cursor = scanner.findEndOfCorruption();
+        addCorruptRange(corruptRanges, startOffset, cursor.offset());
+    }
+
+    /** Merges the range with the last of {@code ranges} if they are adjacent. */
+    private static void addCorruptRange(List<ReadResult.Corrupt> ranges, long startOffset, long endOffset) {
+        boolean isAdjacent = !ranges.isEmpty() && ranges.getLast().endOffset() == startOffset;
+        long mergedStartOffset = isAdjacent ? ranges.removeLast().startOffset() : startOffset;
+        ranges.add(new ReadResult.Corrupt(mergedStartOffset, endOffset, false));
+    }
+
+    private static boolean isIntactBatch(@Nullable ByteBuffer batch, BatchReference reference) {
+        return batch != null && ReferenceReader.isReferencedBatch(Unpooled.wrappedBuffer(batch), reference, NO_EPOCHS);
     }
 
     private static @Nullable ByteBuffer readBatch(SegmentScanner scanner) throws IOException {

@@ -113,10 +113,13 @@ final class ReferenceReader {
         }
 
         ByteBuf batch = Unpooled.wrappedBuffer(blocks.slice((int) index, reference.sizeBytes()));
-        boolean isExpected = SegmentScanner.isExpectedBatch(batch, 0, batch.capacity(), reference.baseOffset(), epochs)
+        return isReferencedBatch(batch, reference, epochs) ? batch : null;
+    }
+
+    static boolean isReferencedBatch(ByteBuf batch, BatchReference reference, EpochHistory epochs) {
+        return SegmentScanner.isExpectedBatch(batch, 0, batch.capacity(), reference.baseOffset(), epochs)
                 && RecordBatches.getSize(batch, 0) == reference.sizeBytes()
                 && RecordBatches.getEndOffset(batch, 0) == reference.endOffset()
                 && RecordBatches.getChecksum(batch, 0) == reference.batchChecksum();
-        return isExpected ? batch : null;
     }
 }

@@ -17,13 +17,19 @@ public final class SegmentCopier {
     private final SegmentWriter writer;
     private final BooleanSupplier isSorting;
     private final ReadBuffer readBuffer;
+    private final CorruptionListener corruptionListener;
     private boolean running;
 
     public SegmentCopier(
-            DirectoryContext context, SegmentFiles files, SegmentWriter writer, BooleanSupplier isSorting) {
+            DirectoryContext context,
+            SegmentFiles files,
+            SegmentWriter writer,
+            BooleanSupplier isSorting,
+            CorruptionListener corruptionListener) {
         this.context = context;
         this.files = files;
         this.writer = writer;
+        this.corruptionListener = corruptionListener;
         this.isSorting = isSorting;
         this.readBuffer = new ReadBuffer(context.background().getLoop());
     }
@@ -35,7 +41,8 @@ public final class SegmentCopier {
                 && !(isSorting.getAsBoolean()
                         && segment.hasSmallReferences(context.config().sharing()))) {
             running = true;
-            submitStep(new CopyFileWriter(context, files, writer, segment, SegmentFiles.getTemporaryCopyPath(context)));
+            submitStep(new CopyFileWriter(
+                    context, files, writer, segment, SegmentFiles.getTemporaryCopyPath(context), corruptionListener));
         }
     }
 

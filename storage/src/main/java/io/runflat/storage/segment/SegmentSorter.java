@@ -37,6 +37,7 @@ public final class SegmentSorter {
     private final SegmentWriter writer;
     private final SharedFileWindow window;
     private final ReadBuffer readBuffer;
+    private final CorruptionListener corruptionListener;
 
     /** The incomplete copies by segment ID. Each is in one of the two queues. */
     private final Map<Long, CopyFileWriter> copies = new HashMap<>();
@@ -56,11 +57,17 @@ public final class SegmentSorter {
     /** The cost of the running step, which the background budget grants before the next one. */
     private long stepCost;
 
-    public SegmentSorter(DirectoryContext context, SegmentFiles files, SegmentWriter writer, MemoryBudget budget) {
+    public SegmentSorter(
+            DirectoryContext context,
+            SegmentFiles files,
+            SegmentWriter writer,
+            MemoryBudget budget,
+            CorruptionListener corruptionListener) {
         this.context = context;
         this.files = files;
         this.sharedFiles = files.getSharedFiles();
         this.writer = writer;
+        this.corruptionListener = corruptionListener;
         this.readBuffer = new ReadBuffer(context.background().getLoop());
         this.window = new SharedFileWindow(context, budget, readBuffer);
     }
@@ -109,7 +116,12 @@ public final class SegmentSorter {
         if (!copies.containsKey(segment.id())) {
             sharedFiles.sealSegment(segment);
             CopyFileWriter copy = new CopyFileWriter(
-                    context, files, writer, segment, SegmentFiles.getPath(context, segment, Segment.SORT_SUFFIX));
+                    context,
+                    files,
+                    writer,
+                    segment,
+                    SegmentFiles.getPath(context, segment, Segment.SORT_SUFFIX),
+                    corruptionListener);
             copies.put(segment.id(), copy);
             otherCopies.add(copy);
             copiesAfterWindow.add(segment.id());

@@ -15,8 +15,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive bytes of the shared files, pinned in the memory budget. Its batches are verified when their copies are
- * read. Owned by the background loop.
+ * Consecutive bytes of the shared files, pinned in the memory budget. It does not verify its batches. Owned by the
+ * background loop.
  */
 final class SharedFileWindow {
     private final DirectoryContext context;
