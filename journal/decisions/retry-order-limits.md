@@ -9,6 +9,7 @@ A tester moved leaders twice within a second, while one broker at a time paused 
 The tester traced one cause, a deadlock. A forwarded Java producer's connection takes no further request while its close waits for the pending responses, one of which another partition's barrier holds.
 That barrier waits for a peer's flush, which waits for the queued requests of the same client's closing connection there. All sends stalled for half of their timeout, and the held batches were then appended out of order.
 A closing connection now dispatches its queued requests while a flush awaits them. Two rounds of moves, which had failed 5 of 5 runs, then passed. Continuous moves still reordered 161, 99 and 8 records.
+In the tester's five further runs the stalls were gone. Single moves with pauses reordered one record of a Java producer with retries, and up to 1,611 on oversubscribed cores, also with librdkafka.
 
 Another gap is shown by a test: a broker that applies two elections in one image never starts its barrier, and forwards at once. Starting the barrier after any skipped epoch made that test pass,
 but the real run still had 239 reordered records, before that fix, so that change was dropped. The next suspect is a broker that reads a batch before it applies its election, and still counts that connection as ordered from an earlier leadership.
