@@ -43,7 +43,7 @@ A timer cannot foresee a collection, so the maximum rate matters more. With 36,0
 Only the second row met the goal, and the machine's load confounds its lead. It was not chosen because a replication connection on a shared listener would wait 4 s behind a full backlog of 4,096, which is its timeout,
 and because a few hundred clients would take a second. The price of the limit: 10,000 clients of one broker need 18 s instead of 6 (derived).
 
-[docs/operations/sizing.md](../../docs/operations/sizing.md#connections) has the larger runs. In that of 144,000, the brokers ran at the minimum rate throughout. The run of 300,000 took 15 GB.
+[The last section](#the-larger-runs) has the larger runs. In that of 144,000, the brokers ran at the minimum rate throughout. The run of 300,000 took 15 GB.
 
 ## Wrong guess
 
@@ -59,3 +59,17 @@ The one quadratic step in its profile, the search for the next catch-up stream, 
 - A run on idle cores. The collections alone probably hold the p99 near 50 ms: a connection has 5 KB in about 80 objects, and a pause copies all the new ones.
 - Closes are not paced.
 - After a rack's loss, the leaders and thus the connections were spread unevenly, and `max.connections=19600` refused 5,000 of 144,000.
+
+## The larger runs
+
+These [idempotent producers](../../experiments/connection-storm/README.md) connected on 6 cores that the brokers shared with the clients and other work.
+Established clients missed the goal of a p99 of 50 ms, and no run had 300,000 with TLS. The last two rows precede the limit of 500, which they did not reach.
+
+| Brokers | Producers | All acknowledged after | Established clients' p99 meanwhile |
+|---|---|---|---|
+| 3 | 36,000, two runs | 22 s | 63 and 83 ms |
+| 3 | 36,000, with TLS | 33 s | 74 ms |
+| 12, short of CPU | 144,000 | 62 s. After a rack's loss, 43,000 of its 48,000 were back in 31 s, and `max.connections` refused the rest | 1.0 s |
+| 27, short of CPU | 300,000 | 72 s | 11 s |
+
+A TLS handshake with a 2,048-bit RSA key takes 1.1 ms on one thread.

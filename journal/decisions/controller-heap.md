@@ -24,7 +24,7 @@ A tester (a model) killed and started 12 brokers and 3 controllers with 200,000 
 | A metrics scrape retains no image | No further, outdated copy |
 | Flat reports in recovery elections | About 110 instead of 260 bytes per replica, by calculation |
 | At most 1,000 elections per tick | Thread dumps showed the loop in that pass, which delayed the replies |
-| [Byte limits](../../docs/operations/controller-quorum.md#heap-use) on every other holder | Found by reading |
+| [Byte limits](../../controller/src/main/java/io/runflat/controller/raft/package-info.java) on every other holder | Found by reading |
 
 Splitting an event into several entries stays [rejected](state-of-any-size.md). Applying records while decoding would save a standby's second copy, but a malformed entry would then be half applied. `ClusterCapacity` is unchanged.
 

@@ -90,3 +90,14 @@ A join needs two heartbeats in series, of a previous owner and of the new member
 
 A classic group of 1,000 Java consumers on 200 topics of 30 partitions formed without an error, at a load average of up to 380. After a leave and after a join, all 6,000 partitions had an owner again within 3.6 and 2.7 s.
 The time to form is unknown: the script waits until every member has a partition, which the range assignor gives to only 30 of them.
+
+## All sizes that were run
+
+These sizes were run, all short of CPU. Real brokers shared their cores with the controllers and a probe, and had their data on tmpfs. Times are seconds until every affected partition has acknowledged a write.
+
+| Size | Cores | Broker kill | Kill of a rack and the active controller | Full restart |
+|---|---|---|---|---|
+| 12 brokers, 50,000 partitions, three runs | 10 | 1.2 to 1.3 | 3.8 to 4.2 | 27 to 29 |
+| 12 brokers, 200,000 partitions, once | 10, shared with other work | 5.2 | 11 | 94% after 90 |
+| `bench controller --brokers 150 --partitions 200000 --topics 5000`, once | 4 | | | 68 |
+| `bench controller --brokers 12 --partitions 500000 --topics 5000`, 1 GiB heaps, once | 4 | | | 71 |

@@ -43,3 +43,5 @@ Nine idle brokers with 300 replicas each, one shard and no optimizing compiler, 
 
 **The target of 2% is missed.** The control thread still wakes 110 times per second, and the shard 95 times for its ticks (1.2%). By count, the padded probes are about half of the remaining segments.
 Where delays of 20 ms are common, as on the [overloaded fleet](where-the-time-goes.md), the rate stays high and nothing is saved. The main job was not measured.
+
+An idle broker with 300 replicas uses 3.9% of a core without the optimizing compiler, or 8% while its peer probes are late.

@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
  * Adds and removes controllers, one at a time. It commits an intent, changes the log's configuration once a start with
  * one old disk must find that intent, and commits the completion. A successor continues a pending change.
  * journal/decisions/voter-changes.md has the numbered rules.
+ *
+ * <p>A removal is rejected while the file of a remaining controller lists that controller and fewer than three
+ * remaining voters, because it could form a new cluster with removed ones.
  */
 final class VoterControl {
     private static final Logger LOG = LoggerFactory.getLogger(VoterControl.class);

@@ -10,6 +10,11 @@ import java.util.stream.Stream;
  * knows only the brokers in its own log, so each version needs those that were registered before it. Immutable;
  * {@code spec/quorum.pml} has the model.
  *
+ * <p>A broker stores a version once all of its healthy directories have synced it, or any directory if none is healthy.
+ * Until a version is witnessed, no broker applies it, and admin requests and producer ID allocations get no response.
+ * An old disk can lose such a version; a broker that has stored it is still rejected, until it is emptied or the loss
+ * is accepted.
+ *
  * @param version this version and all earlier ones are witnessed
  * @param formerBrokers the replaced sets of registered brokers that a later version still needs, oldest first
  */

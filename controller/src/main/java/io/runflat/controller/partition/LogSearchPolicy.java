@@ -12,6 +12,12 @@ import org.slf4j.LoggerFactory;
  * Decides an election after an accepted loss of metadata, when the recorded replicas may be outdated. A <em>log
  * search</em> waits for every broker of {@link LogSearchProgress}, counts each log that has a leader epoch, and ends
  * like a forced election, so that no log is deleted. It ends by itself only if one log provably continues all others.
+ *
+ * <p>The proof compares the last 32 leader epochs of each log. The search sees one log per broker, the one with the
+ * highest position, and needs n - k + 1 that are not empty. A winner that is not a replica is copied to the replicas by
+ * a reassignment. Divergent logs need a forced election with a broker ID, until a replica has the epoch marker of the
+ * winner. While {@code retain.unassigned.logs} is set, a partition that is added to an existing topic also starts with
+ * a search, so that a lost one continues with its records.
  */
 final class LogSearchPolicy implements ElectionPolicy {
     private static final Logger LOG = LoggerFactory.getLogger(LogSearchPolicy.class);

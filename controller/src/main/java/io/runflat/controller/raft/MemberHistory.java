@@ -16,7 +16,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Holds the latest {@link LogSummary} of this member, and rejects peers of another history. Thread-safe. */
+/**
+ * Holds the latest {@link LogSummary} of this member, and rejects peers of another history. Thread-safe.
+ *
+ * <p>Each formation and each term has a random ID in the log, which retains those of the last 1,024 terms. An admin
+ * change gets its response only after a further entry has recorded its commit, so a returning member that has the only
+ * copy is not overwritten. A disk does not record that its last entries were committed: if it is ahead of the quorum
+ * only by entries that were in flight together, they are overwritten like any uncommitted suffix.
+ */
 final class MemberHistory {
     private static final Logger LOG = LoggerFactory.getLogger(MemberHistory.class);
 
