@@ -17,6 +17,7 @@ class AmbiguousBatchTest {
     private final TestCluster cluster = new TestCluster();
     private final TestBroker leader = cluster.getBroker(1);
 
+    /** A protocol limit: new, equal records in a new producer epoch look like a renumbered batch. */
     @Test
     void equalRecordsInANewProducerEpochAreStored() {
         sendBatch(leader.createBatch(1, PRODUCER_ID, 0, 0));
@@ -26,6 +27,7 @@ class AmbiguousBatchTest {
         assertThat(leader.readCommitted()).containsExactly(1L, 1L);
     }
 
+    /** A protocol limit: a batch that is renumbered in a new producer epoch looks like new, equal records. */
     @Test
     void batchThatIsRenumberedAfterAnUnknownOutcomeIsStoredTwice() {
         ByteBuf renumbered = leader.createBatch(1, PRODUCER_ID, 1, 0);
@@ -44,7 +46,10 @@ class AmbiguousBatchTest {
         assertThat(leader.readCommitted()).containsExactly(2L);
     }
 
-    /** Connection 1 is an earlier one of the same producer, or belongs to another producer that sends later. */
+    /**
+     * A protocol limit. Connection 1 is an earlier one of the same producer, or belongs to another producer that sends
+     * later.
+     */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void batchesWithoutIdempotenceOnTwoConnectionsAreStoredInArrivalOrder(boolean isTimedOutSend) {
@@ -69,6 +74,7 @@ class AmbiguousBatchTest {
                 .isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
     }
 
+    /** A protocol limit: a retry with new timestamps looks like equal records under a reused sequence. */
     @Test
     void retryWithNewTimestampsGetsTheOldOffset() {
         ByteBuf batch = leader.createBatch(1, PRODUCER_ID, 0, 0);
@@ -79,6 +85,7 @@ class AmbiguousBatchTest {
         assertThat(leader.readCommitted()).containsExactly(1L);
     }
 
+    /** A protocol limit: equal records under a reused sequence look like a retry with new timestamps. */
     @Test
     void equalRecordAfterARestartOfTheSequenceGetsTheOldOffsetIfRetriesMayHaveNewTimestamps() {
         sendBatch(leader.createBatch(1, PRODUCER_ID, 0, 0));

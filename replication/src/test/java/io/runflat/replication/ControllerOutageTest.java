@@ -19,8 +19,8 @@ class ControllerOutageTest {
     }
 
     /**
-     * An outage of the controllers and a deletion that only broker 4 receives give the ISR the same input. It must
-     * serve in the first history, so the controller reports no deletion in the second.
+     * A protocol limit. An outage of the controllers and a deletion that only broker 4 receives give the ISR the same
+     * input. It must serve in the first history, so the controller reports no deletion in the second.
      */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

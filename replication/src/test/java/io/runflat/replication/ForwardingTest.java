@@ -74,6 +74,7 @@ class ForwardingTest {
                 .isBetween(startTimeMs, leader.process.getWallClockMs());
     }
 
+    /** A protocol limit: a new, equal batch looks like a retry after a response that kafka-python has discarded. */
     @Test
     void newBatchThatIsIdenticalToAForwardedOneIsStored() {
         sendBatch(formerLeader, batch);
@@ -310,8 +311,8 @@ class ForwardingTest {
     }
 
     /**
-     * The brokers receive the same requests whether the client delayed its first batch, as during a re-authentication,
-     * or sent its second one to a former leader.
+     * A protocol limit. The brokers receive the same requests whether the client delayed its first batch, as during a
+     * re-authentication, or sent its second one to a former leader.
      */
     @ParameterizedTest
     @CsvSource({"1,2", "2,1"})
@@ -324,7 +325,9 @@ class ForwardingTest {
         assertThat(leader.readCommitted()).containsExactly(directValue, lateValue);
     }
 
-    /** A rebuilt retry has other bytes, so it looks like a new batch, whose records may be equal too. */
+    /**
+     * A protocol limit. A rebuilt retry has other bytes, so it looks like a new batch, whose records may be equal too.
+     */
     @ParameterizedTest
     @ValueSource(longs = {1, 3})
     void rebuiltRetryIsStoredInTheOrderOfArrival(long lastValue) {

@@ -144,8 +144,8 @@ class RetryOrderTest {
     }
 
     /**
-     * The broker receives the same requests whether the client retries two batches that a broken connection lost, or
-     * sends two new ones.
+     * A protocol limit. The broker receives the same requests whether the client retries two batches that a broken
+     * connection lost, or sends two new ones.
      */
     @ParameterizedTest
     @CsvSource({"5,4", "4,5"})

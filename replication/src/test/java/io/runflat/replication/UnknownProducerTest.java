@@ -100,7 +100,7 @@ class UnknownProducerTest {
         assertThat(leader.readCommitted()).containsExactly(1L, 2L);
     }
 
-    /** The second history: the same requests arrive, but sequence 0 is still to be retried. */
+    /** The second history of that protocol limit: the same requests arrive, but sequence 0 is still to be retried. */
     @Test
     void firstBatchThatWasOvertakenThreeTimesInARecreatedTopicIsNotStoredOutOfOrder() {
         setCreation(new TopicCreation(0, /* hasPredecessor= */ true, NEXT_PRODUCER_ID));

@@ -187,7 +187,8 @@ final class SegmentRewriteTest {
     }
 
     /**
-     * A limit: these files are also what format version 1 wrote for a log with the other records, which must be served.
+     * A protocol limit: these files are also what format version 1 wrote for a log with the other records, which must
+     * be served.
      */
     @Test
     void keepsABlockThatMayHaveBeenForeignBeforeTheRewrite() throws IOException {

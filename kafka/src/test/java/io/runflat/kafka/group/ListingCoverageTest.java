@@ -112,7 +112,9 @@ class ListingCoverageTest {
         assertDelayedListingIsComplete();
     }
 
-    /** Broker 0 gets the same first request at the end of an old listing as at the start of a new one. */
+    /**
+     * A protocol limit. Broker 0 gets the same first request at the end of an old listing as at the start of a new one.
+     */
     @ParameterizedTest
     @CsvSource({"false, 1", "true, 0"})
     void firstRequestLongAfterAMoveCountsAsANewListing(boolean beganBeforeTheMove, int expectedGroupCount) {
@@ -174,7 +176,8 @@ class ListingCoverageTest {
     }
 
     /**
-     * Broker 1 cannot tell whether broker 0's response before the move belongs to this listing or to an earlier one.
+     * A protocol limit. Broker 1 cannot tell whether broker 0's response before the move belongs to this listing or to
+     * an earlier one.
      */
     @ParameterizedTest
     @CsvSource({"false, 1", "true, 2"})

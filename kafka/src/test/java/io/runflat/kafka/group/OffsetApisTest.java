@@ -175,8 +175,8 @@ class OffsetApisTest {
     }
 
     /**
-     * Version 5 has no leader epoch, so a position in the deleted topic and a seek in its successor are the same
-     * request.
+     * A protocol limit. Version 5 has no leader epoch, so a position in the deleted topic and a seek in its successor
+     * are the same request.
      */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -82,6 +82,7 @@ class TransactionApisTest {
         assertThat(commitOffset(version)).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
     }
 
+    /** A protocol limit: a new request of KafkaJS looks like a delayed one that was repeated on another connection. */
     @ParameterizedTest
     @EnumSource(names = {"KAFKAJS", "OTHER"})
     void clientWithoutRetriesCommitsOnAnIdleConnectionOnceItIsConfirmed(ClientSoftware software) {
