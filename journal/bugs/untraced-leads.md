@@ -11,6 +11,14 @@ Developers and testers, who are models, saw or suspected these. None has a confi
 | Tiered storage | Tiered `FORCED_ELECTIONS` seed 3154 failed on `58cb6212`, apparently like [seed 30](replaced-isr-in-the-deletion-checker.md) |
 | | Untested on real processes: power loss, an accepted loss of metadata, lost ranges during an upload, summaries of aborts over evicted records, a broker without store settings |
 | Balancer | The simulator rarely relieves a directory: 100 seeds of `BALANCING` had 2 such moves |
+| | Cancelling a reassignment during a replica's return still finishes the unwanted copy |
+| Restore | Untested on real processes: the catalog after an accepted loss of metadata, TLS, SASL and damaged objects |
+| Deferred writes | By reading, a healthy but nearly full volume never sorts or scrubs its deferred data |
+| | A lagging reader may multiply the segment count. Small saturated volumes deferred late or never |
+| Controllers | A full outage while only a joining voter has the joint entry is untested |
+| | One librdkafka admin client that connected during the formation timed out waiting for a controller |
+| | One restart of 200,000 partitions on a busy machine reached 94% in 90 s, against 77 s for all earlier |
+| Audit log | It omits the fencing of a producer by InitProducerId, the close of an expired session, and probably denials from the Metadata cache |
 | Groups | A member with a stored silence may get heartbeat errors while its offsets partition refuses writes |
 | | A silent member never expires if every leadership of its coordinator is shorter than a fifth of its session timeout |
 | Data path | One replay after a backlog of 8 GiB had a tail p99 of up to 3 s for six seconds |
