@@ -187,14 +187,16 @@ class FullDirectoryCompactionTest {
     }
 
     @Test
+    void compactsLargeSegmentsWhoseSmallBatchesAreInSharedFiles() {
+        restartWithSharingOfAllBatches();
+
+        assertLargeSegmentsAreCompacted();
+    }
+
+    @Test
     @ExpectedToFail(value = "full-directory-cannot-rewrite-large-segments", withExceptions = AssertionError.class)
     void compactsLargeSegmentsWhoseBatchesAreInSharedFiles() {
-        for (TestBroker broker : replicas) {
-            broker.storageConfig = broker.storageConfig.withSharing(new StorageConfig.Sharing(1, 0.01, 8, 1 << 24));
-            broker.crash();
-            broker.start();
-        }
-        cluster.electLeader(1, List.of(1, 2, 3));
+        restartWithSharingOfAllBatches();
         configureTopic(Map.of("segment.bytes", "200000"));
         TestBroker leader = replicas.getFirst();
         for (int index = 0; index < 100; index++) {
@@ -314,6 +316,15 @@ class FullDirectoryCompactionTest {
 
         // The backfill that follows may need the freed space.
         cluster.waitUntil(() -> third.directory.getHealth() == DirectoryHealth.HEALTHY);
+    }
+
+    private void restartWithSharingOfAllBatches() {
+        for (TestBroker broker : replicas) {
+            broker.storageConfig = broker.storageConfig.withSharing(new StorageConfig.Sharing(1, 0.01, 8, 1 << 24));
+            broker.crash();
+            broker.start();
+        }
+        cluster.electLeader(1, List.of(1, 2, 3));
     }
 
     private void configureTopic(Map<String, String> settings) {
