@@ -42,14 +42,15 @@ record JavaClients(String bootstrapServers) {
     }
 
     KafkaConsumer<String, String> createConsumer(String groupId) {
-        return new KafkaConsumer<>(
-                addBootstrapServers(Map.of("group.id", groupId, "auto.offset.reset", "earliest")),
-                new StringDeserializer(),
-                new StringDeserializer());
+        return createConsumer(Map.of("group.id", groupId, "auto.offset.reset", "earliest"));
+    }
+
+    KafkaConsumer<String, String> createConsumer(Map<String, Object> settings) {
+        return new KafkaConsumer<>(addBootstrapServers(settings), new StringDeserializer(), new StringDeserializer());
     }
 
     KafkaConsumer<String, String> createConsumerWithoutGroup() {
-        return new KafkaConsumer<>(addBootstrapServers(Map.of()), new StringDeserializer(), new StringDeserializer());
+        return createConsumer(Map.of());
     }
 
     void createTopic(NewTopic topic) throws ExecutionException, InterruptedException {
@@ -99,8 +100,7 @@ record JavaClients(String bootstrapServers) {
 
     private List<ConsumerRecord<String, String>> readTopic(String topic, Map<String, Object> settings) {
         List<ConsumerRecord<String, String>> records = new ArrayList<>();
-        try (KafkaConsumer<String, String> consumer = new KafkaConsumer<>(
-                addBootstrapServers(settings), new StringDeserializer(), new StringDeserializer())) {
+        try (KafkaConsumer<String, String> consumer = createConsumer(settings)) {
             List<TopicPartition> partitions = consumer.partitionsFor(topic).stream()
                     .map(info -> new TopicPartition(topic, info.partition()))
                     .toList();

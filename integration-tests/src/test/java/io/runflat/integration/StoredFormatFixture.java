@@ -34,7 +34,8 @@ import org.apache.kafka.common.resource.ResourceType;
 /**
  * An archive of the data directories of one controller and one broker that were killed. It has every kind of file: a
  * metadata snapshot and log, a checkpoint, segments, indexes, and records that only the WAL holds. Version 1 also has a
- * shared WAL file, and version 2 compressed segments and frames.
+ * shared WAL file, and version 2 compressed segments and frames. Later versions add a {@link Version4Fixture} and its
+ * object store.
  */
 final class StoredFormatFixture {
     static final String SMALL_TOPIC = "small-batches";
@@ -53,14 +54,15 @@ final class StoredFormatFixture {
     /** The last of enough values of {@code max.message.bytes} to cause a metadata snapshot. */
     static final int MAX_MESSAGE_BYTES = 2_004_200;
 
+    private static final String STORE_DIRECTORY_NAME = "objects";
     private static final int FIRST_MAX_MESSAGE_BYTES = 2_000_000;
     private static final int CHECKPOINTED_VALUE_COUNT = 3_900;
 
     private StoredFormatFixture() {}
 
     /** Nothing in the archive expires by time. */
-    static ClusterOptions createOptions(Path directory) {
-        return TestCluster.createOptions(directory, 1, 1)
+    static ClusterOptions createOptions(Path directory, int version) {
+        ClusterOptions options = TestCluster.createOptions(directory, 1, 1)
                 .setProperty("cluster.id", "stored-format")
                 .setProperty(Node::isBroker, "log.retention.ms", "-1")
                 .setProperty(Node::isBroker, "offsets.retention.minutes", Integer.toString(Integer.MAX_VALUE))
@@ -71,6 +73,7 @@ final class StoredFormatFixture {
                         "authorizer.class.name",
                         "org.apache.kafka.metadata.authorizer.StandardAuthorizer")
                 .setProperty(Node::isBroker, "super.users", "User:ANONYMOUS");
+        return version < Version4Fixture.VERSION ? options : Version4Fixture.addSettings(options);
     }
 
     static void extractArchive(Path archive, LocalCluster cluster) throws IOException {
@@ -78,12 +81,19 @@ final class StoredFormatFixture {
             for (Node node : cluster.getNodes()) {
                 copyFiles(zip.getPath("/", node.getName()), node.getDataDirectory());
             }
+            if (Files.exists(zip.getPath("/", STORE_DIRECTORY_NAME))) {
+                copyFiles(
+                        zip.getPath("/", STORE_DIRECTORY_NAME),
+                        cluster.getDirectory().resolve(STORE_DIRECTORY_NAME));
+            }
         }
     }
 
     static void writeArchive(Path archive, LocalCluster cluster) throws Exception {
+        Files.createDirectories(cluster.getDirectory().resolve(STORE_DIRECTORY_NAME));
         cluster.startAllNodes();
         JavaClients clients = new JavaClients(cluster.getBootstrapServers());
+        Version4Fixture.writeCheckpointedData(clients);
         clients.createTopic(new NewTopic(SMALL_TOPIC, 1, (short) 1));
         clients.createTopic(new NewTopic(LARGE_TOPIC, 1, (short) 1));
         clients.produceValues(LARGE_TOPIC, LARGE_VALUES, Map.of());
@@ -96,11 +106,13 @@ final class StoredFormatFixture {
                 SMALL_TOPIC,
                 SMALL_VALUES.subList(CHECKPOINTED_VALUE_COUNT, SMALL_VALUES.size()),
                 Map.of("compression.type", "zstd"));
+        Version4Fixture.writeReplayedData(clients);
         cluster.killAllNodes();
         try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
             for (Node node : cluster.getNodes()) {
                 copyFiles(node.getDataDirectory(), zip.getPath("/", node.getName()));
             }
+            copyFiles(cluster.getDirectory().resolve(STORE_DIRECTORY_NAME), zip.getPath("/", STORE_DIRECTORY_NAME));
         }
     }
 

@@ -23,11 +23,13 @@ import io.runflat.metadata.ClusterVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,27 +44,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(300)
 class StoredFormatIT {
     private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/resources/stored-formats");
-    static final List<String> ARCHIVE_NAMES = List.of("version-1.zip", "version-2.zip", "version-3.zip");
+    static final List<Integer> VERSIONS = List.of(1, 2, 3, 4);
     private static final int BROKER_ID = 1;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
     @ParameterizedTest
-    @FieldSource("ARCHIVE_NAMES")
-    void opensReleasedDataDirectories(String archiveName) throws Exception {
-        try (LocalCluster cluster = openArchive(archiveName, StoredFormatFixture.createOptions(directory))) {
+    @FieldSource("VERSIONS")
+    void opensReleasedDataDirectories(int version) throws Exception {
+        try (LocalCluster cluster = openArchive(version, StoredFormatFixture.createOptions(directory, version))) {
             cluster.startAllNodes();
 
-            assertDataIsComplete(cluster, LARGE_VALUES);
+            assertDataIsComplete(cluster, version);
             waitForClusterVersion(cluster, ClusterVersion.LATEST);
         }
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"version-1.zip", "version-2.zip"})
-    void scrubRewritesTheSegmentsWithoutTrailers(String archiveName) throws Exception {
-        try (LocalCluster cluster = openArchive(archiveName, StoredFormatFixture.createOptions(directory))) {
+    @ValueSource(ints = {1, 2})
+    void scrubRewritesTheSegmentsWithoutTrailers(int version) throws Exception {
+        try (LocalCluster cluster = openArchive(version, StoredFormatFixture.createOptions(directory, version))) {
             Path brokerDirectory = cluster.getNode(BROKER_ID).getDataDirectory();
             List<Path> oldSegments = LocalFiles.listTree(brokerDirectory).stream()
                     .filter(file -> file.toString().endsWith(".log"))
@@ -74,16 +76,16 @@ class StoredFormatIT {
             cluster.killAllNodes();
             cluster.startAllNodes();
 
-            assertDataIsComplete(cluster, LARGE_VALUES);
+            assertDataIsComplete(cluster, version);
         }
     }
 
     /** The broker has run since the upgrade, and the controller returns to its disk from before it. */
     @ParameterizedTest
-    @FieldSource("ARCHIVE_NAMES")
-    void continuesFromAControllerBackup(String archiveName) throws Exception {
-        ClusterOptions options = StoredFormatFixture.createOptions(directory);
-        try (LocalCluster cluster = openArchive(archiveName, options)) {
+    @FieldSource("VERSIONS")
+    void continuesFromAControllerBackup(int version) throws Exception {
+        ClusterOptions options = StoredFormatFixture.createOptions(directory, version);
+        try (LocalCluster cluster = openArchive(version, options)) {
             int controllerId = cluster.getControllerIds().getFirst();
             cluster.saveDisk(controllerId);
             cluster.startAllNodes();
@@ -101,20 +103,24 @@ class StoredFormatIT {
                             node -> !node.isBroker(), "accepted.metadata.loss.broker.ids", Integer.toString(BROKER_ID));
             cluster.startAllNodes();
 
+            // The log search of the offsets topic counts as a forced election, which replaces every producer ID.
             assertDataIsComplete(
                     cluster,
-                    Stream.concat(LARGE_VALUES.stream(), Stream.of("upgraded")).toList());
+                    version,
+                    Stream.concat(LARGE_VALUES.stream(), Stream.of("upgraded")).toList(),
+                    TransactionState.EMPTY);
         }
     }
 
     /** The previous release cannot raise the cluster version while the broker is stopped. */
     @ParameterizedTest
-    @ValueSource(strings = {"version-1.zip", "version-2.zip"})
+    @ValueSource(ints = {1, 2})
     @EnabledIfSystemProperty(named = PREVIOUS_LAUNCHER_PROPERTY, matches = ".+")
-    void rejectsARollingUpgradeBelowClusterVersion3(String archiveName) throws Exception {
+    void rejectsARollingUpgradeBelowClusterVersion3(int version) throws Exception {
         RunflatLauncher previous = new RunflatLauncher(Path.of(System.getProperty(PREVIOUS_LAUNCHER_PROPERTY)));
-        ClusterOptions options = StoredFormatFixture.createOptions(directory).setLauncher(previous);
-        try (LocalCluster cluster = openArchive(archiveName, options)) {
+        ClusterOptions options =
+                StoredFormatFixture.createOptions(directory, version).setLauncher(previous);
+        try (LocalCluster cluster = openArchive(version, options)) {
             cluster.startNodes(cluster.getControllerIds());
 
             options.setLauncher(RunflatLauncher.findLauncher());
@@ -126,7 +132,7 @@ class StoredFormatIT {
             waitForClusterVersion(cluster, ClusterVersion.OLDEST_SUPPORTED);
             options.setLauncher(RunflatLauncher.findLauncher());
             cluster.restartNode(BROKER_ID);
-            assertDataIsComplete(cluster, LARGE_VALUES);
+            assertDataIsComplete(cluster, version);
         }
     }
 
@@ -135,14 +141,15 @@ class StoredFormatIT {
     void writesArchiveOfCurrentFormat() throws Exception {
         Path archive = ARCHIVE_DIRECTORY.resolve(System.getProperty("runflat.new.archive"));
         assertThat(archive).doesNotExist();
-        try (LocalCluster cluster = LocalCluster.openCluster(StoredFormatFixture.createOptions(directory))) {
+        try (LocalCluster cluster =
+                LocalCluster.openCluster(StoredFormatFixture.createOptions(directory, ClusterVersion.LATEST))) {
             StoredFormatFixture.writeArchive(archive, cluster);
         }
     }
 
-    private static LocalCluster openArchive(String archiveName, ClusterOptions options) throws IOException {
+    private static LocalCluster openArchive(int version, ClusterOptions options) throws IOException {
         LocalCluster cluster = LocalCluster.openCluster(options);
-        StoredFormatFixture.extractArchive(ARCHIVE_DIRECTORY.resolve(archiveName), cluster);
+        StoredFormatFixture.extractArchive(ARCHIVE_DIRECTORY.resolve("version-" + version + ".zip"), cluster);
         return cluster;
     }
 
@@ -156,9 +163,20 @@ class StoredFormatIT {
         assertThat(cluster.readLog(nodeId)).contains(expectedMessage);
     }
 
-    private static void assertDataIsComplete(LocalCluster cluster, List<String> largeValues) throws Exception {
+    private static void assertDataIsComplete(LocalCluster cluster, int version) throws Exception {
+        assertDataIsComplete(cluster, version, LARGE_VALUES, TransactionState.COMPLETE_ABORT);
+    }
+
+    private static void assertDataIsComplete(
+            LocalCluster cluster, int version, List<String> largeValues, TransactionState transactionState)
+            throws Exception {
         JavaClients clients = new JavaClients(cluster.getBootstrapServers());
-        assertMetadataIsComplete(clients);
+        List<String> topics = new ArrayList<>(List.of(SMALL_TOPIC, LARGE_TOPIC));
+        if (version >= Version4Fixture.VERSION) {
+            Version4Fixture.assertDataIsComplete(clients, transactionState);
+            topics.addAll(Version4Fixture.TOPICS);
+        }
+        assertMetadataIsComplete(clients, topics);
         assertGroupReads(clients, LARGE_TOPIC, "new-group", largeValues, 0);
         assertGroupReads(clients, SMALL_TOPIC, "new-group", SMALL_VALUES, SMALL_START_OFFSET);
         assertGroupReads(clients, SMALL_TOPIC, GROUP_ID, SMALL_VALUES, COMMITTED_OFFSET);
@@ -167,9 +185,9 @@ class StoredFormatIT {
         assertGroupReads(clients, SMALL_TOPIC, GROUP_ID, List.of("new"), 0);
     }
 
-    private static void assertMetadataIsComplete(JavaClients clients) throws Exception {
+    private static void assertMetadataIsComplete(JavaClients clients, List<String> topics) throws Exception {
         try (Admin admin = clients.createAdmin()) {
-            assertThat(admin.listTopics().names().get()).containsExactlyInAnyOrder(SMALL_TOPIC, LARGE_TOPIC);
+            assertThat(admin.listTopics().names().get()).containsExactlyInAnyOrderElementsOf(topics);
             assertThat(admin.describeAcls(AclBindingFilter.ANY).values().get()).containsExactly(ACL);
             assertThat(admin.describeUserScramCredentials().users().get()).containsExactly(USER_NAME);
             Config config = admin.describeConfigs(List.of(SMALL_TOPIC_RESOURCE))

@@ -46,6 +46,10 @@ record TieredCluster(LocalCluster nodes, JavaClients clients, Admin admin, Map<I
     }
 
     long listOffset(String topicName, OffsetSpec spec) {
+        return listOffset(admin, topicName, spec);
+    }
+
+    static long listOffset(Admin admin, String topicName, OffsetSpec spec) {
         TopicPartition partition = new TopicPartition(topicName, 0);
         return admin.listOffsets(Map.of(partition, spec))
                 .partitionResult(partition)
