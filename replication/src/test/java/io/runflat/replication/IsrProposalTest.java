@@ -263,6 +263,15 @@ class IsrProposalTest {
         assertThat(deleteRecordsBelow(1)).isEqualTo(PartitionError.REQUEST_TIMED_OUT);
     }
 
+    @Test
+    void acknowledgesNoDeletionOfRecordsThatAnIsrMemberWithAllRecordsLacks() {
+        cluster.commitValues(7, 8);
+        cluster.scheduler.runForMs(500);
+        cluster.isolate(3);
+
+        assertThat(deleteRecordsBelow(1)).isEqualTo(PartitionError.REQUEST_TIMED_OUT);
+    }
+
     private PartitionError deleteRecordsBelow(long offset) {
         CompletableFuture<PartitionError> result = new CompletableFuture<>();
         leader.execute(() -> leader.getPartition().advanceLogStartOffset(offset, 2_000, result::complete));
