@@ -98,6 +98,7 @@ record SchemaRequests(int longArrayDepth, int longArrayLength) {
                         ? TOPIC_CODE
                         : (byte) 0;
             case "INT16" -> (short) 1;
+            case "UINT16" -> 1;
             case "INT32" ->
                 name.endsWith("timeout_ms")
                         ? 6_000
