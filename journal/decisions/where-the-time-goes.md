@@ -191,3 +191,26 @@ All 40 load machines verified their records without a violation. These hosts wer
 It showed that [placement skipped demoted brokers](demotion.md#tokens-on-a-large-cluster), and that retention flooded the new audit log. Both are fixed.
 
 Last questions, for the final code: what does the whole job do for 10 minutes, with JSON records that brokers compress on disk so that it fits? And do 60 brokers keep every promise under random faults?
+
+### The whole job
+
+[Sixty brokers](../../docs/reference/fleet.md) has the result of `7731d04d`. The stages are those of the median broker, in ms.
+
+| Stage | p50 | p99 |
+|---|---|---|
+| The leader appends | 0.2 | 5 |
+| It commits | 15 | 47 |
+| of which the round trip to a follower | 14 | 50 |
+| a WAL write, within that trip | 3.6 | 11 |
+| The record waits for a Fetch | 4.5 | 42 |
+| Until acknowledged, at the median load machine | 33 | 168 |
+| End to end, there | 36 | 408 |
+
+What stands in the way, by its effect on the p99:
+
+1. **The replay.** The median machine's p99 is five times higher during it. Eight of 40 load machines had a p99 above 2 s, and one of 144 s, whose host took 2.4 cores. The replay shares each load machine's tunnel with its tail clients, so the run does not separate a slow client from a broker that yields too little. Replays on machines of their own would.
+2. **Hosts that lose CPU time.** They give the relay a p99 of 210 to 231 ms. Outside the replay and the stalls, the job has 1.1 to 1.2 times that.
+3. **Demotion tokens still go to the first comers.** All six were taken while the backlog was written unpaced, by brokers that were then severely late. Those relapsed for delays of 3 to 17%, and 294 times another outlier kept its leaderships. So the reserve for severe outliers gained nothing that this run shows.
+4. **Packets.** A broker sends 25,000 per second and the relay 6,800, and a round trip takes 14 ms where the relay's whole path takes 6. Holding fetches shortened the round trip to 8 ms, but added as much to the wait.
+
+The balancer lowered the busiest shard from 148% to 113% of the mean within six minutes, by its own estimate.
