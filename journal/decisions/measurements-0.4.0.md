@@ -105,6 +105,9 @@ The features cost nothing that these runs show. The run with 57 ms had the lowes
 
 **At 75,000/s the p99 was worse than that of 0.3.0 in two of three runs**, and the host's CPU contention does not explain it. One replay ran at 72 MiB/s. These runs kept no logs, so neither cause is known.
 
+Three more runs of `7731d04d` at 75,000/s kept their logs, on another machine and without a counterpart. No directory deferred writes or was degraded, so deferral does not explain their p99.
+The p50 was 8.6, 11.5, 7.5; the p99 was 27.0, 49.7, 47.4, and 29, 27, 33 in the stall; CPU time was 40, 34, 40 µs. The worst seconds had 35, 62, 69, outside the stall.
+
 ## Deferred writes with one slow disk
 
 Does [deferral](deferred-writes.md) hurt when only one disk is slow? `7fb4efb1` precedes it and `415520a9` includes it, with other changes. They alternated, and no run had a violation.
