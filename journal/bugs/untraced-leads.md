@@ -24,4 +24,5 @@ Developers and testers, who are models, saw or suspected these. None has a confi
 | Data path | One replay after a backlog of 8 GiB had a tail p99 of up to 3 s for six seconds |
 | Tests | Controller tests that moved to quorum commit no longer run under `commit.rule=all`, and twelve classes run only under that rule. `rebalanceKeepsItsRackRepairsAfterACancellation` lacks its predecessor's competing moves |
 | | The mutation `single-poll` survives. The test's 5,000 sockets probably fit into the one further poll that remains |
+| | The mutation `consumer-epoch-start` survives. Its test's commit is applied without that rule too |
 | Models | The rule that the last of three racks refuses writes is only in the simulator, because no model has racks |
