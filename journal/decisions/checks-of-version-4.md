@@ -91,3 +91,10 @@ These ran on `9fc65c50`, on one 32-core machine.
 
 Its logs were not kept, and it did not recur. Five brokers in five racks ran for 600 s with overlapping kills, stops, pauses, disk stalls, wipes and pauses of the controller. Four librdkafka consumers
 with a rack changed their replica 834 times, and no partition had a gap above 9 s. A Java consumer with a rack had at most 6.7 s, and the producer 6.5 s. That run had no network faults. The cause is unknown.
+
+A second model reviewed the harness of that run, and found it weaker than the earlier one in these ways:
+
+- On one machine, Java's rates are a tenth and librdkafka's a quarter. The generator with 300 partitions then barely tests the order.
+- The producer with `min.insync.replicas=5` ends after 40% of the run, with 2,992 relevant sends instead of 11,168.
+- The group checker accepts contiguous reads of a partition that a member no longer owns, which were `LOST_COMMIT`. It gained `TWO_OWNERS`.
+- A node's crash just before a power loss can go unnoticed.
