@@ -17,7 +17,7 @@ public final class ClusterVersion {
     /** The version of release 0.3.0. A controller raises a lower stored one before its first decision. */
     public static final int OLDEST_SUPPORTED = 3;
 
-    /** The version of release 0.4.0. Each feature that it adds has a named level below. */
+    /** The version of release 0.5.0. Each feature that it or release 0.4.0 adds has a named level below. */
     public static final int LATEST = Release.MAX_CLUSTER_VERSION;
 
     /** An operator lists the brokers of an accepted loss of metadata, and chooses among divergent logs. */

@@ -10,8 +10,11 @@ public record ProtocolVersions(int lowest, int highest) {
     /** A leader reports the commit of a forwarded batch, and accepts the order of rejected ones. */
     public static final int ACKNOWLEDGED_FORWARDING = 4;
 
+    /** Snapshot pieces have storage format 5. */
+    public static final int SNAPSHOT_FORMAT_5 = 5;
+
     /** A release that changes a message raises {@code highest}, and keeps the previous release's in the range. */
-    public static final ProtocolVersions SUPPORTED = new ProtocolVersions(3, 4);
+    public static final ProtocolVersions SUPPORTED = new ProtocolVersions(3, 5);
 
     public boolean contains(int version) {
         return lowest <= version && version <= highest;

@@ -124,6 +124,9 @@ public final class LeaderMessages {
 
     /** Returns the {@link FormatVersion} of the snapshot pieces on a connection with {@code protocolVersion}. */
     public static int getSnapshotFormat(int protocolVersion) {
+        if (protocolVersion >= ProtocolVersions.SNAPSHOT_FORMAT_5) {
+            return FormatVersion.FIFTH;
+        }
         return protocolVersion >= ProtocolVersions.SNAPSHOT_FORMAT_4 ? FormatVersion.FOURTH : FormatVersion.THIRD;
     }
 

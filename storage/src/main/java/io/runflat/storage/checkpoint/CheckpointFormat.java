@@ -28,12 +28,19 @@ final class CheckpointFormat {
     /** Like {@link #LOG}, in format version 3. */
     static final byte VERSION_3_LOG = 8;
 
-    // These types imply format version 4, so that a damaged header record loses no log.
-    static final byte HISTORY = 60;
+    /** Like {@link #HISTORY}, in format version 4. */
+    static final byte VERSION_4_HISTORY = 60;
+    /** Like {@link #RECEIVED_HISTORY}, in format version 4. */
+    static final byte VERSION_4_RECEIVED_HISTORY = 61;
+    /** Like {@link #LOG}, in format version 4. */
+    static final byte VERSION_4_LOG = 62;
+
+    // These types imply format version 5, so that a damaged header record loses no log.
+    static final byte HISTORY = 70;
     /** A piece of the snapshot that the log is receiving. */
-    static final byte RECEIVED_HISTORY = 61;
+    static final byte RECEIVED_HISTORY = 71;
     /** The number of preceding records that belong to the log, and its state. */
-    static final byte LOG = 62;
+    static final byte LOG = 72;
 
     private CheckpointFormat() {}
 

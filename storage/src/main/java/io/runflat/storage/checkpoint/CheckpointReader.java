@@ -100,14 +100,18 @@ public final class CheckpointReader {
             case CheckpointFormat.HEADER -> FormatVersion.requireSupported(body.getInt(Integer.BYTES), path);
             case CheckpointFormat.BATCHES -> parts.addRun(body);
             case CheckpointFormat.VERSION_3_HISTORY -> parts.addHistoryPiece(body, FormatVersion.THIRD);
-            case CheckpointFormat.HISTORY -> parts.addHistoryPiece(body, FormatVersion.FOURTH);
+            case CheckpointFormat.VERSION_4_HISTORY -> parts.addHistoryPiece(body, FormatVersion.FOURTH);
+            case CheckpointFormat.HISTORY -> parts.addHistoryPiece(body, FormatVersion.FIFTH);
             case CheckpointFormat.VERSION_3_RECEIVED_HISTORY ->
                 parts.addReceivedHistoryPiece(body, FormatVersion.THIRD);
-            case CheckpointFormat.RECEIVED_HISTORY -> parts.addReceivedHistoryPiece(body, FormatVersion.FOURTH);
+            case CheckpointFormat.VERSION_4_RECEIVED_HISTORY ->
+                parts.addReceivedHistoryPiece(body, FormatVersion.FOURTH);
+            case CheckpointFormat.RECEIVED_HISTORY -> parts.addReceivedHistoryPiece(body, FormatVersion.FIFTH);
             case CheckpointFormat.VERSION_1_LOG -> restoreLog(body, FormatVersion.FIRST);
             case CheckpointFormat.VERSION_2_LOG -> restoreLog(body, FormatVersion.SECOND);
             case CheckpointFormat.VERSION_3_LOG -> restoreLog(body, FormatVersion.THIRD);
-            case CheckpointFormat.LOG -> restoreLog(body, FormatVersion.FOURTH);
+            case CheckpointFormat.VERSION_4_LOG -> restoreLog(body, FormatVersion.FOURTH);
+            case CheckpointFormat.LOG -> restoreLog(body, FormatVersion.FIFTH);
             case CheckpointFormat.SUMMARY -> summary = CheckpointSummary.decodeSummary(body);
             default -> throw new IOException(path + " has the unknown record type " + type);
         }

@@ -17,7 +17,9 @@ public final class FormatVersion {
 
     public static final int FOURTH = 4;
 
-    public static final int CURRENT = FOURTH;
+    public static final int FIFTH = 5;
+
+    public static final int CURRENT = FIFTH;
 
     private FormatVersion() {}
 
