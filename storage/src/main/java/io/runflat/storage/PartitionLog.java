@@ -76,6 +76,11 @@ public interface PartitionLog extends BatchReader {
 
     TransactionHistory getTransactionHistory();
 
+    /** Returns the offset below which every batch is committed, and every transaction has a committed outcome. */
+    default long getLastStableOffset() {
+        return getTransactionHistory().getLastStableOffset(getCommittedOffset());
+    }
+
     default LogPosition getEndPosition() {
         return new LogPosition(getEndEpoch(), getEndOffset());
     }

@@ -28,6 +28,7 @@ final class BacklogMeasurement {
 
     private final PartitionLog log;
     private final long endOffset;
+    private final long lastStableOffset;
 
     /** Newest first, except for the two parts of a range in which a window ends. */
     private final List<OffsetRange> unmeasuredRanges;
@@ -38,16 +39,25 @@ final class BacklogMeasurement {
     private long measuredStartOffset;
     private long measuredBytes;
 
-    /** The keys from the end of {@code ranges} to {@code endOffset} are applied, but their batches do not count. */
+    /**
+     * Applies the keys up to {@code endOffset}, but counts only those of {@code ranges} that are below the last stable
+     * offset. So the bound holds whether a later batch is committed, aborted or truncated.
+     */
     BacklogMeasurement(PartitionLog log, List<HeldRange> ranges, long endOffset) {
         this.log = log;
         this.firstOffset = ranges.getFirst().range().startOffset();
         this.endOffset = endOffset;
+        this.lastStableOffset = log.getLastStableOffset();
         this.measuredStartOffset = Math.min(endOffset, ranges.getLast().range().endOffset());
         this.unmeasuredRanges = new ArrayList<>(ranges.reversed().stream()
                 .map(HeldRange::range)
-                .filter(range -> range.endOffset() <= endOffset)
+                .filter(range -> range.endOffset() <= Math.min(endOffset, lastStableOffset))
                 .toList());
+    }
+
+    /** Returns whether the last stable offset has reached {@code offset} since this measurement was created. */
+    boolean precedesStableOffset(long offset) {
+        return lastStableOffset < offset && offset <= log.getLastStableOffset();
     }
 
     long getStartOffset() {

@@ -20,10 +20,11 @@ import org.jspecify.annotations.Nullable;
  * change of the topic's settings, it extends to the log end at that time. Those passes ignore the dirty ratio while the
  * log exceeds the limit.
  *
- * <p>No pass can apply keys that are within {@code min.compaction.lag.ms}, uncommitted, or unflushed while writes fail.
- * Until one can, the leader measures instead, once and without a write: it reads all keys up to the log end, and
- * deletes only the segments that are followed by {@code retention.bytes} of flushed records that those keys leave. That
- * takes up to three reads of the log, and more if its keys exceed the map.
+ * <p>No pass can apply keys that are within {@code min.compaction.lag.ms}, at or above the last stable offset, or
+ * unflushed while writes fail. Until one can, the leader measures instead, without a write: it reads all keys up to the
+ * log end, and deletes only the segments that are followed by {@code retention.bytes} of flushed, stable records that
+ * those keys leave. That takes up to three reads of the log, and more if its keys exceed the map. It is repeated once,
+ * when the whole backlog has become stable.
  *
  * <p>A log above the limit lags if its uncompacted bytes reach half of the limit plus {@code segment.bytes}, and any
  * log with uncompacted segments or expired tombstones lags while its directory is full. While a broker has such a log:
@@ -55,9 +56,7 @@ final class RetentionBacklog {
     /** Null unless a full key map has set {@link #endOffset}. */
     private @Nullable BacklogMeasurement measurement;
 
-    /**
-     * Null unless offsets below {@link #endOffset} are uncommitted, unflushed or within {@code min.compaction.lag.ms}.
-     */
+    /** Null unless offsets below {@link #endOffset} are unstable, unflushed or within {@code min.compaction.lag.ms}. */
     private @Nullable BacklogMeasurement logEndMeasurement;
 
     RetentionBacklog(ReplicaState replica) {
@@ -117,6 +116,7 @@ final class RetentionBacklog {
             return null;
         }
         if (logEndMeasurement == null
+                || logEndMeasurement.precedesStableOffset(endOffset)
                 || section.getFirst().range().startOffset() < logEndMeasurement.getStartOffset()) {
             logEndMeasurement = new BacklogMeasurement(log, section, log.getEndOffset());
         }

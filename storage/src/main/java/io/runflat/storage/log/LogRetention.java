@@ -9,8 +9,9 @@ import io.runflat.storage.segment.Extent;
  *
  * <p>A segment exceeds {@code retention.bytes} if that many committed bytes follow it. Absent and lost ranges do not
  * count, nor do ranges that a peer has compacted further, or a partly repaired segment before it is measured. With
- * {@code compact,delete}, gap batches do not count. Uncompacted records count only if those younger than
- * {@code min.compaction.lag.ms} alone reach the limit, or a pass has measured what it would leave of them.
+ * {@code compact,delete}, gap batches and open or aborted transactions do not count. Uncompacted records count only if
+ * those younger than {@code min.compaction.lag.ms} alone reach the limit, or a pass has measured what it would leave of
+ * them.
  */
 final class LogRetention {
     private final JournaledLog log;
@@ -67,9 +68,10 @@ final class LogRetention {
         // The sums are not added, because a peer may have applied the uncompacted keys to the clean extents.
         long cleanBytes = 0;
         long uncompactedStartOffset = findCountedStartOffset();
-        long uncompactedBytes = state.measureUnflushedBytes(
-                Math.max(uncompactedStartOffset, state.extents.findLastEnd(Long.MAX_VALUE)),
-                state.tail.getCommittedOffset());
+        long unflushedOffset = Math.max(uncompactedStartOffset, state.extents.findLastEnd(Long.MAX_VALUE));
+        long uncompactedBytes = sizes.mayOmitAbortsFrom(unflushedOffset)
+                ? 0
+                : state.measureUnflushedBytes(unflushedOffset, state.tail.getCommittedOffset());
         long highestCleanOffset = 0;
         for (Extent extent : state.extents.getExtents().reversed()) {
             if (Math.max(cleanBytes, uncompactedBytes) >= config.retentionBytes()) {

@@ -1,7 +1,10 @@
 package io.runflat.storage.log;
 
+import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordBatches;
+import io.runflat.storage.AbortedBatches;
 import io.runflat.storage.LogRanges;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.RangeData;
 import io.runflat.storage.RangeEncoding;
 import io.runflat.storage.WorkClass;
@@ -10,15 +13,16 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Measures the extents of one log that are compacted or only a part of their segment, by reading each once. Neither the
- * segment's size nor its file positions give a lower bound of their batches without gaps. Owned by the shard's event
- * loop.
+ * Measures the extents of one log that are compacted, may have aborted batches that compaction will remove, or are only
+ * a part of their segment, by reading each once. Neither the segment's size nor its file positions give a lower bound
+ * of their batches without gaps. Owned by the shard's event loop.
  */
 final class PartialExtentSizes {
     /**
-     * {@code sizeBytes} is the size of the batches from the start of {@code extent} to {@code endOffset}, without gaps.
+     * {@code sizeBytes} is the size of the batches from the start of {@code extent} to {@code endOffset}, without gaps,
+     * and with {@code omitsAborts} also without aborted batches.
      */
-    private record Measurement(Extent extent, long endOffset, long sizeBytes) {}
+    private record Measurement(Extent extent, boolean omitsAborts, long endOffset, long sizeBytes) {}
 
     private final JournaledLog log;
     private final LogRanges ranges;
@@ -37,7 +41,8 @@ final class PartialExtentSizes {
 
     /** Saves the read of {@code extent}, whose batches have {@code sizeBytes} without gaps. */
     void recordSize(Extent extent, long sizeBytes) {
-        measurementsByStartOffset.put(extent.startOffset(), new Measurement(extent, extent.endOffset(), sizeBytes));
+        measurementsByStartOffset.put(
+                extent.startOffset(), new Measurement(extent, false, extent.endOffset(), sizeBytes));
     }
 
     /**
@@ -47,20 +52,51 @@ final class PartialExtentSizes {
     long measureMinBytes(Extent extent) {
         boolean omitsGaps =
                 log.getConfig().isCompacted() && extent.segment().compaction().isCompacted();
-        if (extent.coversSegment() && !omitsGaps) {
+        boolean omitsAborts = !omitsGaps && mayOmitAbortsFrom(extent.startOffset());
+        if (omitsAborts
+                && extent.endOffset() > log.state.getTransactionHistory().getLastStableOffset(Long.MAX_VALUE)) {
+            return 0;
+        }
+        if (extent.coversSegment() && !omitsGaps && !omitsAborts) {
             return extent.getSizeBytes();
         }
         Measurement previous = measurementsByStartOffset.get(extent.startOffset());
-        Measurement current = previous == null
-                ? new Measurement(extent, extent.startOffset(), 0)
-                : new Measurement(extent, previous.endOffset(), previous.sizeBytes());
+        Measurement current = previous == null || previous.omitsAborts() != omitsAborts
+                ? new Measurement(extent, omitsAborts, extent.startOffset(), 0)
+                : new Measurement(extent, omitsAborts, previous.endOffset(), previous.sizeBytes());
         // The size of the oldest extent decides no deletion. Retries of a corrupt range would block the other extents.
         if (!isReading
                 && extent.startOffset() > log.state.getStartOffset()
-                && !(omitsGaps && log.state.integrity.corruptRanges.containsOffset(current.endOffset()))) {
+                && !((omitsGaps || omitsAborts)
+                        && log.state.integrity.corruptRanges.containsOffset(current.endOffset()))) {
             readNextChunk(current);
         }
         return current.sizeBytes();
+    }
+
+    /** Returns whether compaction may remove an open or aborted transaction's batch at or above {@code offset}. */
+    boolean mayOmitAbortsFrom(long offset) {
+        return log.getConfig().isCompacted()
+                && log.state.getTransactionHistory().mayHaveBatchFrom(offset);
+    }
+
+    /** Counts every transactional batch of a summary, because the index omits their aborts. */
+    private int measureMaxAbortedBytes(ByteBuf batches) {
+        AbortedBatches aborts = log.state.getTransactionHistory();
+        int sizeBytes = 0;
+        for (int index = batches.readerIndex();
+                index < batches.writerIndex();
+                index += RecordBatches.getSize(batches, index)) {
+            long offset = RecordBatches.getBaseOffset(batches, index);
+            OffsetRange summary = aborts.findSummary(offset);
+            if (RecordBatches.isTransactional(batches, index)
+                    && (RecordBatches.isControl(batches, index)
+                            || (summary != null && summary.containsOffset(offset))
+                            || aborts.isAborted(RecordBatches.getProducerId(batches, index), offset))) {
+                sizeBytes += RecordBatches.getSize(batches, index);
+            }
+        }
+        return sizeBytes;
     }
 
     private void readNextChunk(Measurement measurement) {
@@ -80,8 +116,11 @@ final class PartialExtentSizes {
                                     .equals(extent.segment().compaction())) {
                         Measurement next = new Measurement(
                                 extent,
+                                measurement.omitsAborts(),
                                 records.range().endOffset(),
-                                measurement.sizeBytes() + RecordBatches.measureBytesWithoutGaps(records.data()));
+                                measurement.sizeBytes()
+                                        + RecordBatches.measureBytesWithoutGaps(records.data())
+                                        - (measurement.omitsAborts() ? measureMaxAbortedBytes(records.data()) : 0));
                         measurementsByStartOffset.put(extent.startOffset(), next);
                         readNextChunk(next);
                     }
