@@ -5,6 +5,7 @@ import static io.runflat.kafka.TestRequests.createProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.kafka.connection.MetadataRefreshTrigger;
+import io.runflat.replication.PartitionError;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -74,6 +75,26 @@ class ForwardedProducerTest extends ProduceFixture {
         assertThat(response.nodeEndpoints().find(2) != null).isEqualTo(expectedLeaderId == 2);
         assertThat(response.throttleTimeMs()).isZero();
         assertThat(client.isClosedWithin(30_000)).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"librdkafka,KAFKA_STORAGE_ERROR", "apache-kafka-java,NOT_LEADER_OR_FOLLOWER"})
+    void rejectsWithAnErrorThatTheClientCountsAsARetry(String softwareName, Errors expectedError) {
+        client.callApi(
+                new ApiVersionsRequestData().setClientSoftwareName(softwareName).setClientSoftwareVersion("2"),
+                3,
+                ApiVersionsResponseData.class);
+        broker.setLeader(topic, 0, 2, TestBroker.LEADER_EPOCH + 1);
+        partition.appendError = PartitionError.NOT_LEADER_OR_FOLLOWER;
+        var result = produceValue(1)
+                .responses()
+                .iterator()
+                .next()
+                .partitionResponses()
+                .getFirst();
+
+        assertThat(getError(result)).isEqualTo(expectedError);
+        assertThat(result.currentLeader().leaderId()).isEqualTo(2);
     }
 
     @ParameterizedTest

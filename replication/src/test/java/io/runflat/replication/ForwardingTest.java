@@ -166,6 +166,32 @@ class ForwardingTest {
     }
 
     @Test
+    void uncommittedBatchOfAnIsolatedLeaderTimesOut() {
+        AppendResult result = appendUncommittedBatch();
+        leader.setIsolated(true);
+
+        assertThat(cluster.waitForResult(result).error).isEqualTo(PartitionError.REQUEST_TIMED_OUT);
+    }
+
+    @Test
+    void uncommittedBatchThatCannotBeForwardedTimesOut() {
+        AppendResult result = appendUncommittedBatch();
+        leader.getClient(CONNECTION_ID).markClosed();
+        cluster.electLeader(3, List.of(1, 2, 3));
+
+        assertThat(cluster.waitForResult(result).error).isEqualTo(PartitionError.REQUEST_TIMED_OUT);
+    }
+
+    @Test
+    void uncommittedBatchOfADeletedReplicaTimesOut() {
+        AppendResult result = appendUncommittedBatch();
+        cluster.topicDeleted = true;
+        cluster.publishImage();
+
+        assertThat(cluster.waitForResult(result).error).isEqualTo(PartitionError.REQUEST_TIMED_OUT);
+    }
+
+    @Test
     void batchesThatCrossTheCloseOfTheirConnectionAreStoredOnceAndInOrder() {
         formerLeader.getClient(CONNECTION_ID).markOutputClosed();
         List<ByteBuf> batches = List.of(batch, createBatch(2), createBatch(3));
@@ -498,6 +524,13 @@ class ForwardingTest {
                 .map(result -> cluster.waitForResult(result).baseOffset)
                 .containsExactly(2L, 1L, 0L);
         assertThat(broker.readCommitted()).containsExactly(1L, 2L, 3L);
+    }
+
+    private AppendResult appendUncommittedBatch() {
+        setFollowerDisksStalled(true);
+        AppendResult result = leader.appendBatch(batch.copy(), CONNECTION_ID);
+        cluster.waitUntil(() -> leader.getLog().getEndOffset() == 1);
+        return result;
     }
 
     private List<AppendResult> forwardValues(long... values) {

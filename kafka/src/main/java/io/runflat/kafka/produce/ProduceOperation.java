@@ -218,6 +218,19 @@ final class ProduceOperation {
         result.hint = LeaderHint.findHint(shards, partitionId, code.code(), request.getListenerName());
     }
 
+    /**
+     * Called after {@link #setError} for a batch without a producer ID. librdkafka does not count the retry after
+     * NOT_LEADER_OR_FOLLOWER, so even with retries=0 it would store the batch behind later ones. KAFKA_STORAGE_ERROR
+     * also refreshes its metadata, but counts.
+     */
+    void requireCountedRetry(PartitionResult result) {
+        if (software == ClientSoftware.LIBRDKAFKA
+                && result.errorCode == Errors.NOT_LEADER_OR_FOLLOWER.code()
+                && getVersion() >= MIN_STORAGE_ERROR_VERSION) {
+            result.errorCode = Errors.KAFKA_STORAGE_ERROR.code();
+        }
+    }
+
     /** Called for a batch that another broker has committed. Only librdkafka follows the hint of a success. */
     void addLeaderHint(PartitionResult result, PartitionId partitionId) {
         if (software == ClientSoftware.LIBRDKAFKA) {

@@ -195,6 +195,7 @@ final class ShardAppend implements Runnable {
         private ApiError topicRuleError = ApiError.NONE;
 
         private @Nullable Partition partition;
+        private boolean lacksProducerId;
 
         Batch(
                 PartitionId partitionId,
@@ -267,6 +268,7 @@ final class ShardAppend implements Runnable {
         }
 
         private AppendRequest fillRequest() {
+            lacksProducerId = RecordBatches.getProducerId(source, index) == RecordBatches.NO_PRODUCER_ID;
             return appendRequest.setBatch(source, index, length).setViolatesTopicRules(violatesTopicRules());
         }
 
@@ -313,6 +315,9 @@ final class ShardAppend implements Runnable {
 
         private void failBatch(ApiError error) {
             operation.setError(this, partitionId, error);
+            if (lacksProducerId) {
+                operation.requireCountedRetry(this);
+            }
             completeBatch();
         }
 

@@ -129,12 +129,7 @@ final class ForwardingQueue {
             emptyListener.run();
             for (IncomingBatch batch : unsent) {
                 CodeProbes.recordHit("replication.forwarding_failed");
-                // librdkafka retries NOT_LEADER_OR_FOLLOWER even with retries=0, and reports such a batch as not
-                // stored.
-                PartitionError error = batch.wasAppended || batch.hasUnknownPosition
-                        ? PartitionError.REQUEST_TIMED_OUT
-                        : PartitionError.NOT_LEADER_OR_FOLLOWER;
-                batch.rejectBatch(error, RejectionHistory.NO_EPOCH);
+                batch.rejectBatch(PartitionError.NOT_LEADER_OR_FOLLOWER, RejectionHistory.NO_EPOCH);
             }
             unsent.clear();
         }

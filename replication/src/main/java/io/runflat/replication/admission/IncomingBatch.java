@@ -62,6 +62,9 @@ final class IncomingBatch implements AppendCallback {
 
     boolean hasStartedRegistration;
 
+    /** Whether the batch has been accepted into a log, from which it can still be truncated. */
+    private boolean hasPosition;
+
     /** Whether an earlier leader appended the batch, at the position in its header. */
     boolean wasAppended;
 
@@ -173,6 +176,7 @@ final class IncomingBatch implements AppendCallback {
 
     /** Stops using the bytes. */
     void recordAcceptance() {
+        hasPosition = true;
         releaseBytes();
         search = null;
         expiredSearch = null;
@@ -182,7 +186,15 @@ final class IncomingBatch implements AppendCallback {
         }
     }
 
-    void rejectBatch(PartitionError error, int leaderEpoch) {
+    /**
+     * librdkafka retries NOT_LEADER_OR_FOLLOWER even with retries=0, and reports such a batch as not stored. So a batch
+     * that may be stored gets REQUEST_TIMED_OUT instead.
+     */
+    void rejectBatch(PartitionError cause, int leaderEpoch) {
+        boolean mayBeStored = isForwardable() && (hasPosition || wasAppended || hasUnknownPosition);
+        PartitionError error = mayBeStored && cause == PartitionError.NOT_LEADER_OR_FOLLOWER
+                ? PartitionError.REQUEST_TIMED_OUT
+                : cause;
         isComplete = true;
         releaseBytes();
         RetryOrder order = findRetryOrder();
