@@ -23,6 +23,7 @@ import io.runflat.replication.RetryOrder;
 import io.runflat.replication.Shard;
 import io.runflat.replication.TransactionalClient;
 import io.runflat.storage.EpochHistory;
+import io.runflat.storage.TimestampQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,7 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     TransactionalClient lastTransactionalClient;
     String followerReadRack;
 
+    boolean isEvicted;
     boolean renewsLease = true;
     /** Null while it equals the log start. */
     Long committedStartOffset;
@@ -71,6 +73,11 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     @Override
     public long getCommittedLogStartOffset() {
         return committedStartOffset != null ? committedStartOffset : startOffset;
+    }
+
+    @Override
+    public boolean mayNeedRemoteStore(TimestampQuery query) {
+        return isEvicted;
     }
 
     /** Appends as another client would. */

@@ -13,7 +13,10 @@ import io.runflat.metadata.TopicCreation;
 import io.runflat.metadata.TopicInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -115,7 +118,7 @@ class OffsetQueryTest {
         partition.epochMarkerCommitted = false;
 
         assertThat(listOffset(-1, 5).errorCode()).isEqualTo(Errors.OFFSET_NOT_AVAILABLE.code());
-        assertThat(listOffset(-1, 4).errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+        assertThat(listOffset(-1, 4).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
         assertThat(listOffset(5, 11).errorCode()).isEqualTo(Errors.OFFSET_NOT_AVAILABLE.code());
         assertThat(listOffset(-2, 11).offset()).isZero();
 
@@ -143,12 +146,98 @@ class OffsetQueryTest {
         assertThat(listOffset(-2, 11).offset()).isEqualTo(2);
     }
 
-    @Test
-    void boundsTheWaitForAStalledDisk() {
+    /** librdkafka repeats the request after REQUEST_TIMED_OUT, and then returns the first response's offset of -1. */
+    @ParameterizedTest
+    @CsvSource({
+        "apache-kafka-java, 11, OFFSET_NOT_AVAILABLE, 10",
+        "librdkafka, 7, OFFSET_NOT_AVAILABLE, 55",
+        "librdkafka, 2, NOT_LEADER_OR_FOLLOWER, 55",
+        "kafka-python, 5, OFFSET_NOT_AVAILABLE, 20"
+    })
+    void boundsTheWaitForAStalledDisk(String softwareName, int version, Errors expectedError, long expectedSeconds) {
+        client.callApi(
+                new ApiVersionsRequestData().setClientSoftwareName(softwareName).setClientSoftwareVersion("1"),
+                3,
+                ApiVersionsResponseData.class);
         partition.lookupsStalled = true;
+        client.sendRequest(createRequest(topic, new ListOffsetsRequestData.ListOffsetsPartition()), version);
 
-        assertThat(listOffset(5, 11).errorCode()).isEqualTo(Errors.REQUEST_TIMED_OUT.code());
+        assertThat(client.hasResponseWithin(expectedSeconds * 1_000 - 100)).isFalse();
+        assertThat(client.hasResponseWithin(200)).isTrue();
+        assertThat(receiveResults().getFirst().errorCode()).isEqualTo(expectedError.code());
         partition.stalledLookups.forEach(Runnable::run);
+    }
+
+    @Test
+    void laterLeaderEpochGetsAnErrorThatLibrdkafkaReports() {
+        var position =
+                new ListOffsetsRequestData.ListOffsetsPartition().setCurrentLeaderEpoch(TestBroker.LEADER_EPOCH + 1);
+        client.sendRequest(createRequest(topic, position), 7);
+
+        assertThat(receiveResults().getFirst().errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    }
+
+    @Test
+    void manyLookupsWaitForTheObjectStoreAtOnce() {
+        TopicInfo evicted = broker.createTopic("evicted", 400);
+        List<FakePartition> partitions = IntStream.range(0, 400)
+                .mapToObj(index -> broker.getPartition(evicted, index))
+                .toList();
+        for (FakePartition leader : partitions) {
+            leader.addBatch(createBatch("none", 1, 10));
+            leader.isEvicted = true;
+            leader.lookupsStalled = true;
+        }
+        client.sendRequest(
+                createRequest(
+                        evicted,
+                        IntStream.range(0, 400)
+                                .mapToObj(index ->
+                                        new ListOffsetsRequestData.ListOffsetsPartition().setPartitionIndex(index))
+                                .toArray(ListOffsetsRequestData.ListOffsetsPartition[]::new)),
+                7);
+
+        int roundTripCount = 0;
+        for (; !client.hasResponseWithin(100); roundTripCount++) {
+            for (FakePartition leader : partitions) {
+                leader.stalledLookups.forEach(Runnable::run);
+                leader.stalledLookups.clear();
+            }
+        }
+
+        assertThat(roundTripCount).isLessThanOrEqualTo(400 / 16);
+        assertThat(receiveResults()).hasSize(400).allMatch(result -> result.offset() == 0);
+    }
+
+    @Test
+    void lookupReadsALargeBatchAgainIfThePoolHasFilledMeanwhile() {
+        partition.addBatch(createBatch("none", 200_000, 10));
+        partition.lookupsStalled = true;
+        client.sendRequest(createRequest(topic, new ListOffsetsRequestData.ListOffsetsPartition()), 7);
+        broker.scheduler.runForMs(100);
+        var pool = broker.server.getMemory().getBudget(ClientMemory.Pool.LOOKUPS);
+        pool.addBytes(pool.getLimitBytes());
+        partition.lookupsStalled = false;
+        partition.stalledLookups.forEach(Runnable::run);
+
+        assertThat(client.hasResponseWithin(1_000)).isFalse();
+        pool.releaseBytes(pool.getLimitBytes());
+        assertThat(receiveResults().getFirst().offset()).isZero();
+    }
+
+    private static ListOffsetsRequestData createRequest(
+            TopicInfo queriedTopic, ListOffsetsRequestData.ListOffsetsPartition... positions) {
+        return new ListOffsetsRequestData()
+                .setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic()
+                        .setName(queriedTopic.name())
+                        .setPartitions(List.of(positions))));
+    }
+
+    private List<ListOffsetsPartitionResponse> receiveResults() {
+        return client.receiveResponse(ListOffsetsResponseData.class)
+                .topics()
+                .getFirst()
+                .partitions();
     }
 
     @Test
@@ -183,7 +272,7 @@ class OffsetQueryTest {
         stallLookups(other);
 
         assertThat(listOffset(5, 11).errorCode()).isZero();
-        broker.scheduler.runForMs(11_000);
+        broker.scheduler.runForMs(21_000);
         assertThat(broker.getUsedBytes(ClientMemory.Pool.LOOKUPS)).isZero();
         resumeLookups(other);
     }

@@ -11,17 +11,16 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
- * Admits the timestamp lookups of one shard in one directory. Each holds a copy of a batch until a worker has searched
- * it, so few run at once. Half of the turns go round robin, and half to the connection with the fewest lookups left.
+ * Admits the timestamp lookups of one shard in one directory or in the object store. Each holds a copy of a batch until
+ * a worker has searched it. Half of the turns go round robin, and half to the connection with the fewest lookups left.
  * Small requests therefore pass, and under overload some large ones complete instead of all timing out. Owned by the
  * shard's event loop.
  */
 final class LookupQueue {
-    private static final int MAX_ACTIVE_COUNT = 4;
     private static final long MEMORY_RETRY_MS = 5;
 
     /** {@code action} ends its turn, on the loop, when it no longer holds a batch. */
-    private record Lookup(LeaderCall call, long maxBatchBytes, Consumer<Turn> action) {}
+    private record Lookup(LeaderCall call, long reservedBytes, Consumer<Turn> action) {}
 
     /** One active lookup. Its methods are idempotent. */
     final class Turn {
@@ -30,6 +29,15 @@ final class LookupQueue {
 
         private Turn(long chargedBytes) {
             this.chargedBytes = chargedBytes;
+        }
+
+        /** Raises the charge to {@code batchBytes}. Returns false if the pool has no room for that. */
+        boolean tryChargeBatch(long batchBytes) {
+            if (batchBytes > chargedBytes && !memory.tryAddBytes(batchBytes - chargedBytes)) {
+                return false;
+            }
+            chargedBytes = Math.max(chargedBytes, batchBytes);
+            return true;
         }
 
         /** For a lookup whose read is pending, and whose batch will be dropped. */
@@ -50,6 +58,7 @@ final class LookupQueue {
 
     private final EventLoop loop;
     private final ClientMemoryBudget memory;
+    private final int maxActiveCount;
 
     /** In the order of their turns. */
     private final SequencedMap<Object, ArrayDeque<Lookup>> lookupsByConnection = new LinkedHashMap<>();
@@ -58,16 +67,17 @@ final class LookupQueue {
     private boolean startScheduled;
     private boolean servesShortest;
 
-    LookupQueue(EventLoop loop, ClientMemoryBudget memory) {
+    LookupQueue(EventLoop loop, ClientMemoryBudget memory, int maxActiveCount) {
+        this.maxActiveCount = maxActiveCount;
         this.loop = loop;
         this.memory = memory;
     }
 
-    /** {@code maxBatchBytes} is charged while the lookup is active. */
-    void addLookup(Object connection, LeaderCall call, long maxBatchBytes, Consumer<Turn> action) {
+    /** {@code reservedBytes} is charged while the lookup is active. */
+    void addLookup(Object connection, LeaderCall call, long reservedBytes, Consumer<Turn> action) {
         lookupsByConnection
                 .computeIfAbsent(connection, _ -> new ArrayDeque<>())
-                .add(new Lookup(call, maxBatchBytes, action));
+                .add(new Lookup(call, reservedBytes, action));
         scheduleStart(0);
     }
 
@@ -80,7 +90,7 @@ final class LookupQueue {
     }
 
     private void scheduleStart(long delayMs) {
-        if (!startScheduled && activeCount < MAX_ACTIVE_COUNT && !lookupsByConnection.isEmpty()) {
+        if (!startScheduled && activeCount < maxActiveCount && !lookupsByConnection.isEmpty()) {
             startScheduled = true;
             loop.scheduleMs(delayMs, this::startLookup);
         }
@@ -97,7 +107,7 @@ final class LookupQueue {
                         Comparator.comparingInt(entry -> entry.getValue().size()))
                 : lookupsByConnection.firstEntry();
         Lookup lookup = turn.getValue().element();
-        if (!memory.tryAddBytes(lookup.maxBatchBytes())) {
+        if (!memory.tryAddBytes(lookup.reservedBytes())) {
             scheduleStart(MEMORY_RETRY_MS);
             return;
         }
@@ -109,7 +119,7 @@ final class LookupQueue {
         }
         servesShortest = !servesShortest;
         activeCount++;
-        lookup.action().accept(new Turn(lookup.maxBatchBytes()));
+        lookup.action().accept(new Turn(lookup.reservedBytes()));
         scheduleStart(0);
     }
 }

@@ -34,7 +34,7 @@ record OffsetLookup(
         LookupQueue queue) {
     private static final Logger LOG = LoggerFactory.getLogger(OffsetLookup.class);
     private static final int MIN_LEADER_EPOCH_VERSION = 4;
-    private static final int MIN_OFFSET_NOT_AVAILABLE_VERSION = 5;
+    private static final int EXPECTED_BATCH_DIVISOR = 16;
     private static final RecordPosition NO_RECORD = new RecordPosition(-1, -1, -1);
 
     void startLookup() {
@@ -169,20 +169,30 @@ record OffsetLookup(
     }
 
     private void lookUpBatch(Consumer<Consumer<BatchLookup>> query, Runnable onNotFound, BatchSearch search) {
+        // A search for the maximum keeps candidate batches during its reads, whereas others hold none until they end.
+        long maxBatchBytes = leader.getTopic().config().maxMessageBytes();
+        queueLookup(query, onNotFound, search, timestamp >= 0 ? maxBatchBytes / EXPECTED_BATCH_DIVISOR : maxBatchBytes);
+    }
+
+    /** A batch that exceeds {@code reservedBytes} and finds the pool full is dropped, and read again with its size. */
+    private void queueLookup(
+            Consumer<Consumer<BatchLookup>> query, Runnable onNotFound, BatchSearch search, long reservedBytes) {
         if (call.isComplete()) {
             return;
         }
         queue.addLookup(
                 connection,
                 call,
-                leader.getTopic().config().maxMessageBytes(),
+                reservedBytes,
                 turn -> readBatch(query, turn, lookup -> {
-                    if (lookup instanceof BatchLookup.Found found) {
+                    if (lookup instanceof BatchLookup.Found found && turn.tryChargeBatch(found.batch().length)) {
                         searchOnWorker(search, Unpooled.wrappedBuffer(found.batch()), turn::endTurn);
                         return;
                     }
                     turn.endTurn();
-                    if (lookup instanceof BatchLookup.NotFound) {
+                    if (lookup instanceof BatchLookup.Found found) {
+                        queueLookup(query, onNotFound, search, found.batch().length);
+                    } else if (lookup instanceof BatchLookup.NotFound) {
                         onNotFound.run();
                     } else {
                         call.completeWithError(Errors.KAFKA_STORAGE_ERROR);
@@ -196,6 +206,9 @@ record OffsetLookup(
      */
     private void readBatch(
             Consumer<Consumer<BatchLookup>> query, LookupQueue.Turn turn, Consumer<BatchLookup> callback) {
+        if (!connection.getChannel().isOpen()) {
+            call.completeWithError(Errors.OFFSET_NOT_AVAILABLE);
+        }
         if (failIfNotLeader() || call.isComplete()) {
             turn.endTurn();
             return;
@@ -252,10 +265,7 @@ record OffsetLookup(
     }
 
     private void retryLookup() {
-        call.retryOrFail(
-                version >= MIN_OFFSET_NOT_AVAILABLE_VERSION
-                        ? Errors.OFFSET_NOT_AVAILABLE
-                        : Errors.LEADER_NOT_AVAILABLE);
+        call.retryOrFail(Errors.OFFSET_NOT_AVAILABLE);
     }
 
     private void completeLookup(RecordPosition record) {
