@@ -17,14 +17,13 @@ import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.transaction.TransactionRequest;
 import io.runflat.replication.transaction.TransactionResponse;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,27 +156,38 @@ public final class TransactionCoordinators {
     }
 
     /**
-     * Lists the IDs of the partitions that this broker leads. A client merges the listings of all brokers, so this
-     * fails while any partition has no coordinator.
+     * Returns the partitions that this broker leads. A client merges the listings of all brokers, so this returns null
+     * while any partition has no coordinator.
      */
-    public void listTransactions(Consumer<TransactionListing> callback) {
+    public @Nullable List<PartitionId> findLedPartitions() {
         ClusterImage image = router.shards().getImage();
         TopicInfo topic = image.topicsByName().get(TopicInfo.OFFSETS_TOPIC_NAME);
-        Queue<PartitionId> ledPartitions = new ArrayDeque<>();
+        List<PartitionId> ledPartitions = new ArrayList<>();
         for (int index = 0; topic != null && index < topic.partitions().size(); index++) {
             BrokerInfo leader =
                     image.brokers().get(topic.partitions().get(index).leader());
             if (leader == null || leader.fenced()) {
-                router.rejectRequest(
-                        CoordinatorError.COORDINATOR_NOT_AVAILABLE,
-                        error -> callback.accept(TransactionListing.createFailure(error)));
-                return;
+                return null;
             }
             if (leader.id() == brokerId) {
                 ledPartitions.add(new PartitionId(topic.id(), index));
             }
         }
-        router.getFirstLoop().execute(() -> listPartitions(ledPartitions, new ArrayList<>(), callback));
+        return ledPartitions;
+    }
+
+    /**
+     * Lists the IDs of one partition, without their participants.
+     *
+     * @param tryReserveEntries gets their number before they are copied, on the partition's shard
+     */
+    public void listTransactions(
+            PartitionId partitionId, IntPredicate tryReserveEntries, Consumer<TransactionListing> callback) {
+        submitPartitionRequest(
+                partitionId,
+                (coordinator, reply) -> reply.accept(coordinator.listTransactions(tryReserveEntries)),
+                TransactionListing::createFailure,
+                callback);
     }
 
     /** See {@link TransactionHandler}. */
@@ -198,28 +208,6 @@ public final class TransactionCoordinators {
                         .scheduleMs(LOOKUP_INTERVAL_MS, () -> repeatLookup(transactionalIds, retryCount - 1, callback));
             }
         });
-    }
-
-    private void listPartitions(
-            Queue<PartitionId> partitionIds,
-            List<TransactionListing.Entry> entries,
-            Consumer<TransactionListing> callback) {
-        if (partitionIds.isEmpty()) {
-            callback.accept(new TransactionListing(CoordinatorError.NONE, entries));
-            return;
-        }
-        submitPartitionRequest(
-                partitionIds.remove(),
-                (coordinator, reply) -> reply.accept(coordinator.listTransactions()),
-                TransactionListing::createFailure,
-                listing -> {
-                    if (listing.error() == CoordinatorError.NONE) {
-                        entries.addAll(listing.entries());
-                        listPartitions(partitionIds, entries, callback);
-                    } else {
-                        callback.accept(listing);
-                    }
-                });
     }
 
     private <T> void submitRequest(

@@ -10,6 +10,8 @@ import io.runflat.kafka.memory.ClientMemory.Pool;
 import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.kafka.transaction.TransactionApis;
 import io.runflat.metadata.TopicDefaults;
+import io.runflat.testkit.SimulatedEventLoop;
+import io.runflat.testkit.SimulatedProcess;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -19,6 +21,9 @@ final class GroupServer implements AutoCloseable {
 
     final GroupCluster cluster = new GroupCluster(1);
     final ClientMemory memory = new ClientMemory(pool -> pool == Pool.OTHER_HEAP ? 64 << 20 : MEMORY_BYTES);
+
+    private final SimulatedProcess workers = cluster.getScheduler().createProcess("workers");
+    final SimulatedEventLoop patternLoop = workers.createLoop("pattern");
 
     /** Only serves as the controller. */
     private final TestBroker controller = new TestBroker();
@@ -43,7 +48,7 @@ final class GroupServer implements AutoCloseable {
                     new TransactionApis(cluster.getBroker(0).getTransactions(), cluster.getShards(0))),
             new KafkaEnvironment(
                     1 << 30,
-                    cluster.getScheduler().createProcess("workers")::createLoop,
+                    name -> name.startsWith("pattern") ? patternLoop : workers.createLoop(name),
                     cluster.getScheduler().createRandom(),
                     LogLevels.NONE),
             memory);

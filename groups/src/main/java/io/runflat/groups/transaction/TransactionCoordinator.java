@@ -21,11 +21,13 @@ import io.runflat.replication.transaction.TransactionHandler;
 import io.runflat.replication.transaction.TransactionRequest.QueryTransaction;
 import io.runflat.replication.transaction.TransactionRequest.RegisterParticipant;
 import io.runflat.replication.transaction.TransactionResponse;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * Coordinates the transactional IDs of one offsets topic partition during one leader epoch. Owned by the shard's event
@@ -110,13 +112,18 @@ public final class TransactionCoordinator {
         StoredProducer stored = getStore().findProducer(transactionalId);
         return stored == null
                 ? TransactionListing.createFailure(CoordinatorError.TRANSACTIONAL_ID_NOT_FOUND)
-                : new TransactionListing(CoordinatorError.NONE, List.of(describeProducer(stored)));
+                : new TransactionListing(CoordinatorError.NONE, List.of(describeProducer(stored, true)));
     }
 
-    public TransactionListing listTransactions() {
+    public TransactionListing listTransactions(IntPredicate tryReserveEntries) {
+        if (!tryReserveEntries.test(getStore().getProducers().size())) {
+            return TransactionListing.createFailure(CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS);
+        }
         return new TransactionListing(
                 CoordinatorError.NONE,
-                getStore().getProducers().stream().map(this::describeProducer).toList());
+                getStore().getProducers().stream()
+                        .map(stored -> describeProducer(stored, false))
+                        .toList());
     }
 
     /** Removes the IDs that have been idle for {@code transactional.id.expiration.ms}. */
@@ -169,7 +176,7 @@ public final class TransactionCoordinator {
                         () -> liveProducers.remove(transactionalId)));
     }
 
-    private TransactionListing.Entry describeProducer(StoredProducer stored) {
+    private TransactionListing.Entry describeProducer(StoredProducer stored, boolean listsParticipants) {
         List<PartitionId> undelivered = List.of();
         if (!stored.getDecisions().isEmpty()) {
             DecisionDelivery delivery =
@@ -177,13 +184,14 @@ public final class TransactionCoordinator {
             delivery.queueDecisions(stored.getDecisions());
             undelivered = delivery.listParticipants();
         }
+        Collection<PartitionId> participants = stored.isOngoing() ? stored.getParticipants() : undelivered;
         return new TransactionListing.Entry(
                 stored.getTransactionalId(),
                 stored.getCurrentEpoch(),
                 getState(stored, undelivered.isEmpty()),
                 stored.getTimeoutMs(),
                 stored.getStartWallClockMs(),
-                stored.isOngoing() ? List.copyOf(stored.getParticipants()) : undelivered);
+                listsParticipants ? List.copyOf(participants) : List.of());
     }
 
     private static TransactionState getState(StoredProducer stored, boolean isDelivered) {

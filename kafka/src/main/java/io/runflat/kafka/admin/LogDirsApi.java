@@ -164,12 +164,14 @@ public final class LogDirsApi implements ApiFamily {
         }
         Shard shard = shards.getShards().get(shardIndex);
         context.runOnShard(shardIndex, () -> {
+            if (context.cancelIfClosed()) {
+                return;
+            }
             long logCount = directories.stream()
                     .mapToLong(directory ->
                             directory.getLogStore(shardIndex).getLogs().size())
                     .sum();
-            if (logCount > RequestContext.MAX_INLINE_ITEM_COUNT
-                    && !context.tryReserveHeap(logCount * RequestContext.ITEM_HEAP_BYTES)) {
+            if (!context.tryReserveResult(logCount * RequestContext.ITEM_HEAP_BYTES)) {
                 context.closeConnection("the heap for requests is too full to describe " + logCount + " logs");
                 return;
             }

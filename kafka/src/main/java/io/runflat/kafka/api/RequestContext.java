@@ -52,6 +52,9 @@ public interface RequestContext {
     /** Like {@link #runStep}, but later and on a request worker, in fair order with other connections. */
     void runOnWorker(Runnable step);
 
+    /** Like {@link #runOnWorker}, for matching a client's pattern, where a single match can take a second. */
+    void runOnPatternWorker(Runnable step);
+
     /** Like {@link #runStep}, but later and on a shard, within the share of its time that background work has. */
     void runOnShard(int shardIndex, Runnable step);
 
@@ -60,6 +63,18 @@ public interface RequestContext {
      * to the request. Returns false if the pool is exhausted.
      */
     boolean tryReserveHeap(long byteCount);
+
+    /** Like {@link #tryReserveHeap}, but a request whose results are small in total passes those with large ones. */
+    boolean tryReserveResult(long byteCount);
+
+    /** Reverts a part of {@link #tryReserveResult}. */
+    void releaseResult(long byteCount);
+
+    /**
+     * Completes the request without a response, and returns true, if the connection has closed. Work of several steps
+     * calls it before each, unless another step may still complete the request.
+     */
+    boolean cancelIfClosed();
 
     /** For a request that waits without a timeout, once nothing retains its body uncharged. Discards the client ID. */
     void releaseRequestHeap();

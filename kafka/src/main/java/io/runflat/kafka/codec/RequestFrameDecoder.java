@@ -6,6 +6,7 @@ import io.runflat.common.MalformedDataException;
 import io.runflat.kafka.memory.ClientMemoryBudget;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +21,14 @@ public final class RequestFrameDecoder {
     public static final int MIN_FRAME_BYTES = 10;
 
     private static final int GROWTH_FACTOR = 4;
-    private static final int MAX_UNUSED_BYTES = 16 * 1024;
+    private static final int MAX_UNUSED_BYTES = 2048;
 
     /** {@code settingName} is the setting that {@code maxBytes} comes from. */
     public record SizeRange(int minBytes, int maxBytes, String settingName) {}
 
     private final ByteBufAllocator allocator;
     private final ClientMemoryBudget memory;
+    private final BooleanSupplier canAllocateAhead;
 
     private final ArrayDeque<ByteBuf> inputs = new ArrayDeque<>(2);
     private long queuedBytes;
@@ -34,16 +36,18 @@ public final class RequestFrameDecoder {
     private int frameSize;
     private @Nullable ByteBuf partialFrame;
 
-    public RequestFrameDecoder(ByteBufAllocator allocator, ClientMemoryBudget memory) {
+    public RequestFrameDecoder(
+            ByteBufAllocator allocator, ClientMemoryBudget memory, BooleanSupplier canAllocateAhead) {
         this.allocator = allocator;
         this.memory = memory;
+        this.canAllocateAhead = canAllocateAhead;
     }
 
     /** Takes ownership of {@code input}. */
     public void addInput(ByteBuf input) {
         memory.addBytes(input.readableBytes());
         queuedBytes += input.readableBytes();
-        inputs.add(input);
+        inputs.add(compactBuffer(input));
     }
 
     /** The input that {@link #pollFrame} has not consumed. */
@@ -54,6 +58,11 @@ public final class RequestFrameDecoder {
     /** The declared size of the frame that is being received, or 0. */
     public int getPartialFrameSize() {
         return partialFrame == null ? 0 : frameSize;
+    }
+
+    /** What the frame that is being received lacks after the queued input, or 0. */
+    public int getMissingFrameBytes() {
+        return partialFrame == null ? 0 : (int) Math.max(0, frameSize - partialFrame.readableBytes() - queuedBytes);
     }
 
     /**
@@ -158,7 +167,8 @@ public final class RequestFrameDecoder {
         if (current != null && current.capacity() >= requiredBytes) {
             return current;
         }
-        int capacity = (int) Math.min(frameSize, (long) requiredBytes * GROWTH_FACTOR);
+        int growthFactor = canAllocateAhead.getAsBoolean() ? GROWTH_FACTOR : 1;
+        int capacity = (int) Math.min(frameSize, (long) requiredBytes * growthFactor);
         ByteBuf larger = allocator.directBuffer(capacity, capacity);
         memory.addBytes(capacity);
         if (current != null) {

@@ -13,6 +13,7 @@ import io.runflat.kafka.codec.RequestDecoder;
 import io.runflat.kafka.codec.RequestFrameDecoder;
 import io.runflat.kafka.memory.ClientMemory.Pool;
 import io.runflat.kafka.memory.ClientMemoryBudget;
+import io.runflat.kafka.memory.MemoryWait;
 import io.runflat.kafka.memory.ReadAdmission;
 import io.runflat.kafka.memory.ReadBufferAllocator;
 import io.runflat.kafka.protocol.ClientSoftware;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,8 +38,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ConnectionHandler extends ChannelInboundHandlerAdapter implements InputBarrier.Input {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
-
-    private static final long MEMORY_RETRY_MS = 5;
 
     /** A turn ends after this many requests, or with the request that reaches {@link #MAX_TURN_BYTES}. */
     private static final int MAX_TURN_REQUEST_COUNT = 16;
@@ -58,6 +58,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
     private final RequestFrameDecoder frames;
     private final ResponseQueue responses;
     private final ReadAdmission readAdmission;
+    private final MemoryWait memoryWait = new MemoryWait();
     private final ConnectionTimeouts timeouts;
     private final RequestDispatcher dispatcher;
     private final LingeringClose lingeringClose;
@@ -65,6 +66,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
     private final CoordinatorLookupTrigger coordinatorLookupTrigger;
     private final Runnable startTask = this::startDispatching;
     private final Runnable turnTask = this::runTurn;
+    private final BooleanSupplier mayHoldRequestBytes = this::mayHoldRequestBytes;
 
     private @Nullable ScheduledTask timeoutCheck;
     private @Nullable ScheduledTask authenticationCheck;
@@ -84,9 +86,12 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
         this.pacer = pacer;
         this.requestSizes = new RequestFrameDecoder.SizeRange(
                 RequestFrameDecoder.MIN_FRAME_BYTES, limits.maxRequestBytes(), "socket.request.max.bytes");
-        this.frames = new RequestFrameDecoder(channel.alloc(), limits.getBudget(Pool.REQUESTS));
         this.responses = new ResponseQueue(connection, this::onResponsesWritten, this::onResponseSent);
-        this.readAdmission = new ReadAdmission(limits.memory(), connection.getHeldBatches());
+        this.readAdmission = new ReadAdmission(
+                limits.memory(), connection.getHeldBatches(), () -> loop.execute(this::onRequestAdmitted));
+        this.frames = new RequestFrameDecoder(
+                channel.alloc(), limits.getBudget(Pool.REQUESTS), readAdmission::canAllocateAhead);
+        responses.runAfterRelease(readAdmission::releaseHeldReservation);
         this.timeouts = new ConnectionTimeouts(limits, loop.getClock());
         this.coordinatorLookupTrigger = new CoordinatorLookupTrigger(connection, responses);
         this.dispatcher = new RequestDispatcher(
@@ -105,8 +110,9 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         channel.config()
-                .setRecvByteBufAllocator(
-                        new ReadBufferAllocator(limits.getBudget(Pool.REQUESTS), connection::recordSocketRead));
+                .setRecvByteBufAllocator(new ReadBufferAllocator(
+                        () -> readAdmission.getMaxReadBytes(frames.getMissingFrameBytes()),
+                        connection::recordSocketRead));
         shardInputs.add(this);
         pacer.scheduleStart(startTask);
     }
@@ -231,6 +237,11 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
         resumeDispatching();
     }
 
+    private void onRequestAdmitted() {
+        timeouts.restartPartialFrameTimeout();
+        resumeDispatching();
+    }
+
     /** Schedules a turn, unless it could neither dispatch a request nor change whether the socket is read. */
     private void resumeDispatching() {
         boolean hasWork = frames.getQueuedBytes() > 0
@@ -270,6 +281,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
         metadataRefreshTrigger.onTurnEnded();
         frames.compactInputs();
         dispatcher.compactPendingFrame();
+        readAdmission.updateHeldReservation(mayHoldRequestBytes);
         if (connection.isDraining() && dispatcher.isIdle()) {
             connection.markClosed();
         } else if (!connection.isClosed()) {
@@ -370,17 +382,23 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
         }
         if (frame != null) {
             timeouts.recordCompleteFrame();
-            readAdmission.releaseOvercommit();
+            readAdmission.recordCompleteFrame();
         }
         return frame;
     }
 
+    private boolean mayHoldRequestBytes() {
+        return !dispatcher.isIdle() || !responses.listAppendingRequests().isEmpty();
+    }
+
     private boolean hasReadMemory() {
         boolean admitted = readAdmission.tryAdmitRead(!responses.isEmpty(), frames.getPartialFrameSize());
-        if (!admitted && !memoryRetryScheduled) {
+        if (admitted) {
+            memoryWait.reset();
+        } else if (!memoryRetryScheduled) {
             CodeProbes.recordHit("kafka.request_memory_exhausted");
             memoryRetryScheduled = true;
-            loop.scheduleMs(MEMORY_RETRY_MS, () -> {
+            loop.scheduleMs(memoryWait.takeDelayMs(), () -> {
                 memoryRetryScheduled = false;
                 resumeDispatching();
             });
@@ -393,7 +411,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
             startDraining();
             return;
         }
-        if (!channel.config().isAutoRead() && readAdmission.hasAppendBacklog()) {
+        if (readAdmission.pollQueueProgress() || (!channel.config().isAutoRead() && readAdmission.hasAppendBacklog())) {
             // The broker delays the request, and closing would make the client repeat the batches that are in flight.
             timeouts.restartPartialFrameTimeout();
         }
@@ -415,7 +433,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
                 .forEach(ScheduledTask::cancel);
         dispatcher.releaseResources();
         frames.releaseBuffers();
-        readAdmission.releaseOvercommit();
+        readAdmission.releaseFrameReservation();
         responses.scheduleWrite();
     }
 }

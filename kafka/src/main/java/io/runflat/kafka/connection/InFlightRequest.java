@@ -14,11 +14,13 @@ import io.runflat.kafka.audit.AuditedRequest;
 import io.runflat.kafka.codec.BodyWriter;
 import io.runflat.kafka.codec.RequestDecoder;
 import io.runflat.kafka.protocol.ClientSoftware;
+import io.runflat.kafka.schedule.Workers;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.metadata.security.QuotaKey;
 import io.runflat.metadata.security.ResourceType;
 import java.net.SocketAddress;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.agrona.collections.IntArrayList;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -48,6 +50,9 @@ public final class InFlightRequest implements RequestContext, Permissions.Denial
 
     /** The thread that is running a step of {@link #runOnWorker}. */
     private volatile @Nullable Thread workerThread;
+
+    /** One flow for all steps, so that the fair queue learns their cost. */
+    private volatile @Nullable Executor patternFlow;
 
     InFlightRequest(
             ClientConnection connection,
@@ -219,6 +224,14 @@ public final class InFlightRequest implements RequestContext, Permissions.Denial
     }
 
     @Override
+    public void runOnPatternWorker(Runnable step) {
+        if (patternFlow == null) {
+            patternFlow = connection.getWorkers().createFlow(Workers.Kind.PATTERN);
+        }
+        patternFlow.execute(() -> runStep(step));
+    }
+
+    @Override
     public void runOnShard(int shardIndex, Runnable step) {
         connection.getWorkers().createBackgroundFlow(shardIndex).execute(() -> runStep(step));
     }
@@ -235,6 +248,25 @@ public final class InFlightRequest implements RequestContext, Permissions.Denial
     @Override
     public boolean tryReserveHeap(long byteCount) {
         return responder.tryReserveHeap(byteCount);
+    }
+
+    @Override
+    public boolean tryReserveResult(long byteCount) {
+        return responder.getHeap().tryReserveResult(byteCount);
+    }
+
+    @Override
+    public void releaseResult(long byteCount) {
+        responder.getHeap().releaseResult(byteCount);
+    }
+
+    @Override
+    public boolean cancelIfClosed() {
+        if (connection.getChannel().isOpen()) {
+            return false;
+        }
+        closeConnection("the client has closed the connection");
+        return true;
     }
 
     @Override

@@ -283,7 +283,11 @@ final class RequestDispatcher {
         Runnable handler = new HandlerCall(decoded, request);
         if (requestClass.runsOnWorker(isLarge)) {
             suspended = true;
-            request.runOnWorker(handler);
+            request.runOnWorker(() -> {
+                if (requestClass.hasEffectWithoutResponse() || !request.cancelIfClosed()) {
+                    handler.run();
+                }
+            });
             connection.getWorkerFlow().execute(() -> connection.getLoopFlow().execute(this::resume));
         } else {
             request.runStep(handler);

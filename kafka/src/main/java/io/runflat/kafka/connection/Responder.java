@@ -50,6 +50,10 @@ final class Responder {
         return heap.tryReserveBytes(byteCount);
     }
 
+    RequestHeap getHeap() {
+        return heap;
+    }
+
     /** See {@link ResponseQueue#probeClient}. */
     boolean probeClient(long readTimeNanos) {
         return responses.probeClient(queuedResponse, readTimeNanos);

@@ -2,6 +2,7 @@ package io.runflat.kafka.connection;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.kafka.codec.ResponseEncoder.MeasuredBody;
+import io.runflat.kafka.memory.ClientMemoryBudget;
 import io.runflat.kafka.memory.MemoryWait;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -15,6 +16,12 @@ final class ResponseAdmission {
 
     private static final int MAX_RESPONSE_BYTES = 64 << 20;
 
+    /** A response of this size never waits, so {@code max.connections} bounds their sum. */
+    private static final int MAX_TINY_RESPONSE_BYTES = 2048;
+
+    /** Small responses may fill their pool up to this multiple of its limit. */
+    private static final int SMALL_RESPONSE_LIMIT_FACTOR = 3;
+
     private final ClientConnection connection;
     private final Responder responder;
 
@@ -25,7 +32,7 @@ final class ResponseAdmission {
 
     void admitEncodedResponse(byte[] body) {
         int sizeBytes = body.length;
-        if (sizeBytes <= ResponseQueue.MAX_SMALL_RESPONSE_BYTES) {
+        if (isSentAtOnce(sizeBytes)) {
             responder.sendEncodedBody(body);
         } else if (hasResponseMemory() || responder.tryReserveHeap(sizeBytes)) {
             Executor flow = connection
@@ -43,6 +50,10 @@ final class ResponseAdmission {
 
     /** A large response is encoded on a worker and only while its pool is not exhausted, which bounds the excess. */
     void admitResponse(ApiMessage response, boolean isOnWorker) {
+        if (!connection.getChannel().isOpen()) {
+            responder.omitResponse();
+            return;
+        }
         MeasuredBody body = responder.measureBody(response);
         if (body == null) {
             return;
@@ -50,7 +61,7 @@ final class ResponseAdmission {
         int sizeBytes = body.sizeBytes();
         if (sizeBytes < 0 || sizeBytes > MAX_RESPONSE_BYTES) {
             responder.closeConnection("the response to " + responder + " exceeds " + MAX_RESPONSE_BYTES + " bytes");
-        } else if (sizeBytes <= ResponseQueue.MAX_SMALL_RESPONSE_BYTES || (isOnWorker && hasResponseMemory())) {
+        } else if (isSentAtOnce(sizeBytes) || (isOnWorker && hasResponseMemory())) {
             responder.writeBody(body, null);
         } else if (responder.tryReserveHeap((long) RESPONSE_HEAP_FACTOR * sizeBytes)) {
             // The serialization cache has a copy of every string, so it is not kept during the wait.
@@ -87,10 +98,17 @@ final class ResponseAdmission {
         });
     }
 
+    private boolean isSentAtOnce(int sizeBytes) {
+        return sizeBytes <= MAX_TINY_RESPONSE_BYTES
+                || (sizeBytes <= ResponseQueue.MAX_SMALL_RESPONSE_BYTES
+                        && !getResponseMemory().hasReachedMultiple(SMALL_RESPONSE_LIMIT_FACTOR));
+    }
+
     private boolean hasResponseMemory() {
-        return !connection
-                .getMemory()
-                .getBudget(responder.getRequestClass().getResponsePool())
-                .isExhausted();
+        return !getResponseMemory().isExhausted();
+    }
+
+    private ClientMemoryBudget getResponseMemory() {
+        return connection.getMemory().getBudget(responder.getRequestClass().getResponsePool());
     }
 }

@@ -80,6 +80,11 @@ final class ResponseQueue {
         this.probe = new ClientProbe(channel, loop.getClock(), writer);
     }
 
+    /** Runs {@code listener} on the loop once the connection is closed and its requests have completed. */
+    void runAfterRelease(Runnable listener) {
+        var _ = connectionRelease.thenRun(listener);
+    }
+
     /** Returns whether the in-flight limits admit another request. */
     boolean hasCapacity() {
         return responses.size() < MAX_REQUEST_COUNT

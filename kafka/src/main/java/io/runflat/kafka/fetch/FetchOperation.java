@@ -163,7 +163,7 @@ final class FetchOperation {
             return;
         }
         int shareBytes = Math.max(maxBytes - sizeBytes, 0) / targetCount;
-        boolean allowsOversize = targetCount == 1 && sizeBytes == 0 && allowsOversizedBatch();
+        boolean allowsOversize = targetCount == 1 && sizeBytes == 0 && !isThrottled;
         sharesLimit = targetCount > 1;
         for (int index = 0; index < targetCount; index++) {
             getShardFetch(targetIndexes[index])
@@ -328,11 +328,6 @@ final class FetchOperation {
             }
         }
         response.sendResponse(session, buffers, sizeBytes > 0);
-    }
-
-    /** Each connection could otherwise exceed the exhausted pool by one batch of any size. */
-    private boolean allowsOversizedBatch() {
-        return !isThrottled && memory.getUsedBytes() < 2 * memory.getLimitBytes();
     }
 
     private boolean isComplete(Timeout reached) {

@@ -87,6 +87,9 @@ final class ShardFetch {
     boolean needsMorePartitions() {
         if (memory.isExhausted()) {
             limitBytes = Math.min(limitBytes, FetchOperation.LOW_MEMORY_RESPONSE_BYTES);
+            // Each connection could otherwise exceed the pool by one batch of any size, or by that limit.
+            allowsOversizedBatch &= !memory.hasReachedMultiple(2);
+            limitBytes = memory.hasReachedMultiple(3) ? Math.min(limitBytes, buffer.getSizeBytes()) : limitBytes;
         }
         boolean isFull = (hadResponseRecords || buffer.getSizeBytes() > 0)
                 && limitBytes - buffer.getSizeBytes() < RecordBatches.HEADER_SIZE;

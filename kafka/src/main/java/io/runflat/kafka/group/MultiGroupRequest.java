@@ -113,9 +113,8 @@ public final class MultiGroupRequest<R> {
     /** Clients retry the group after this error, without looking for another coordinator. */
     private R admitResult(R result) {
         int count = call.countItems().applyAsInt(result);
-        return itemCount.addAndGet(count) <= RequestContext.MAX_INLINE_ITEM_COUNT
-                        || count == 0
-                        || context.tryReserveHeap((long) count * RequestContext.ITEM_HEAP_BYTES)
+        itemCount.addAndGet(count);
+        return context.tryReserveResult((long) count * RequestContext.ITEM_HEAP_BYTES)
                 ? result
                 : call.createFailure().apply(CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS);
     }

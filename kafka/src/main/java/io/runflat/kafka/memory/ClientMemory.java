@@ -17,6 +17,12 @@ public final class ClientMemory {
         /** Direct memory: request frames, including the batches that wait for an append. */
         REQUESTS,
 
+        /** The requests above 64 KiB that are admitted while {@link #REQUESTS} is exhausted. It counts them too. */
+        LARGE_REQUEST_RESERVE,
+
+        /** The same for smaller requests. */
+        SMALL_REQUEST_RESERVE,
+
         /** Direct memory: Fetch responses until the socket has accepted them. */
         RESPONSES,
 
@@ -43,16 +49,20 @@ public final class ClientMemory {
     private final Map<Pool, ClientMemoryBudget> budgets = new EnumMap<>(Pool.class);
     private final AtomicLong heldBatchBytes = new AtomicLong();
     private final AtomicLong closedConnectionBytes = new AtomicLong();
+    private final RequestReserve largeRequestReserve;
+    private final RequestReserve smallRequestReserve;
 
     public ClientMemory(ToLongFunction<Pool> getLimitBytes) {
         for (Pool pool : Pool.values()) {
             budgets.put(pool, new ClientMemoryBudget(getLimitBytes.applyAsLong(pool)));
         }
+        largeRequestReserve = new RequestReserve(Objects.requireNonNull(budgets.get(Pool.LARGE_REQUEST_RESERVE)));
+        smallRequestReserve = new RequestReserve(Objects.requireNonNull(budgets.get(Pool.SMALL_REQUEST_RESERVE)));
     }
 
     public static long computeLimitBytes(Pool pool, KafkaServerConfig config, long heapBytes) {
         return switch (pool) {
-            case REQUESTS -> config.requestMemoryBytes();
+            case REQUESTS, LARGE_REQUEST_RESERVE, SMALL_REQUEST_RESERVE -> config.requestMemoryBytes();
             case RESPONSES -> config.responseMemoryBytes();
             case OTHER_RESPONSES -> config.responseMemoryBytes() / 2;
             case PRODUCE_HEAP, FETCH_HEAP, OTHER_HEAP, FETCH_SESSIONS, REJECTIONS -> heapBytes / 8;
@@ -62,6 +72,10 @@ public final class ClientMemory {
 
     public ClientMemoryBudget getBudget(Pool pool) {
         return Objects.requireNonNull(budgets.get(pool));
+    }
+
+    RequestReserve getReserve(int requestBytes) {
+        return requestBytes <= ReadAdmission.SMALL_REQUEST_BYTES ? smallRequestReserve : largeRequestReserve;
     }
 
     /** The part of {@link Pool#REQUESTS} that is in a {@link HeldBatchMemory}. */

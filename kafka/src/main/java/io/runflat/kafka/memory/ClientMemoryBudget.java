@@ -1,14 +1,11 @@
 package io.runflat.kafka.memory;
 
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 
 /** Counts memory across all connections. Users check {@link #isExhausted} before they allocate. Thread-safe. */
 public final class ClientMemoryBudget {
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
-    private final AtomicReference<@Nullable Object> overcommitOwner = new AtomicReference<>();
 
     public ClientMemoryBudget(long limitBytes) {
         this.limitBytes = limitBytes;
@@ -49,12 +46,8 @@ public final class ClientMemoryBudget {
         return usedBytes.get() >= limitBytes;
     }
 
-    /** One owner at a time may exceed the limit, so that incomplete frames that fill the budget cannot deadlock. */
-    boolean tryAcquireOvercommit(Object owner) {
-        return overcommitOwner.compareAndSet(null, owner);
-    }
-
-    void releaseOvercommit() {
-        overcommitOwner.set(null);
+    /** Returns whether the uses that may exceed the limit have reached {@code factor} times the limit. */
+    public boolean hasReachedMultiple(int factor) {
+        return usedBytes.get() / factor >= limitBytes;
     }
 }

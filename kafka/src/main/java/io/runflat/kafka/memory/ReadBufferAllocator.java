@@ -4,10 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
+import java.util.function.IntSupplier;
 
 /**
  * Large reads let a whole Produce request arrive in one buffer, which is then used without a copy. While request memory
- * is exhausted, a read takes only a small request, so that a large one has to pass {@link ReadAdmission}.
+ * is exhausted, {@link ReadAdmission} limits their size.
  */
 public final class ReadBufferAllocator extends AdaptiveRecvByteBufAllocator {
     public interface ReadListener {
@@ -15,12 +16,12 @@ public final class ReadBufferAllocator extends AdaptiveRecvByteBufAllocator {
         void onSocketRead(int byteCount, boolean isBufferFull);
     }
 
-    private final ClientMemoryBudget memory;
+    private final IntSupplier maxReadBytes;
     private final ReadListener listener;
 
-    public ReadBufferAllocator(ClientMemoryBudget memory, ReadListener listener) {
+    public ReadBufferAllocator(IntSupplier maxReadBytes, ReadListener listener) {
         super(2048, 16 * 1024, 1 << 20);
-        this.memory = memory;
+        this.maxReadBytes = maxReadBytes;
         this.listener = listener;
     }
 
@@ -39,8 +40,7 @@ public final class ReadBufferAllocator extends AdaptiveRecvByteBufAllocator {
 
         @Override
         public ByteBuf allocate(ByteBufAllocator allocator) {
-            return allocator.ioBuffer(
-                    memory.isExhausted() ? Math.min(guess(), ReadAdmission.SMALL_REQUEST_BYTES) : guess());
+            return allocator.ioBuffer(Math.min(guess(), maxReadBytes.getAsInt()));
         }
 
         @Override

@@ -13,6 +13,8 @@ public final class RequestHeap {
     /** Fields take far less than their estimate, but strings and byte arrays do not. */
     private static final long MAX_TINY_CONTENT_BYTES = 2048;
 
+    private static final long MAX_TINY_RESULT_BYTES = 32 * BYTES_PER_FIELD;
+
     private static final long MAX_SMALL_REQUEST_BYTES = 1_000 * BYTES_PER_FIELD;
 
     private final ClientMemoryBudget budget;
@@ -20,6 +22,9 @@ public final class RequestHeap {
 
     /** The first reservation, which is for the decoded request. */
     private long requestBytes;
+
+    /** The sum of {@link #tryReserveResult}. Its first {@link #MAX_TINY_RESULT_BYTES} are not charged. */
+    private long resultBytes;
 
     private boolean released;
 
@@ -38,14 +43,32 @@ public final class RequestHeap {
             return true;
         }
         boolean isSmall = !pipelined && byteCount <= MAX_SMALL_REQUEST_BYTES;
-        boolean reserved =
-                tryReserveBytes(byteCount, isSmall ? budget.getLimitBytes() / 2 * 3 : budget.getLimitBytes());
+        boolean reserved = tryReserveBytes(byteCount, getThresholdBytes(isSmall));
         requestBytes = reservedBytes;
         return reserved;
     }
 
     public boolean tryReserveBytes(long byteCount) {
         return tryReserveBytes(byteCount, budget.getLimitBytes());
+    }
+
+    /** A result counts like a request of the same size that is not pipelined, so large ones cannot exclude it. */
+    public synchronized boolean tryReserveResult(long byteCount) {
+        long totalBytes = resultBytes + byteCount;
+        long addedBytes = getChargedBytes(totalBytes) - getChargedBytes(resultBytes);
+        if (addedBytes > 0 && !tryReserveBytes(addedBytes, getThresholdBytes(totalBytes <= MAX_SMALL_REQUEST_BYTES))) {
+            return false;
+        }
+        resultBytes = totalBytes;
+        return true;
+    }
+
+    /** Reverts a part of {@link #tryReserveResult}. */
+    public synchronized void releaseResult(long byteCount) {
+        long chargedBytes = released ? 0 : getChargedBytes(resultBytes) - getChargedBytes(resultBytes - byteCount);
+        budget.releaseBytes(chargedBytes);
+        reservedBytes -= chargedBytes;
+        resultBytes -= byteCount;
     }
 
     /** Keeps the reservations for the response. Idempotent. */
@@ -63,6 +86,14 @@ public final class RequestHeap {
             budget.releaseBytes(reservedBytes);
             reservedBytes = 0;
         }
+    }
+
+    private static long getChargedBytes(long resultBytes) {
+        return Math.max(0, resultBytes - MAX_TINY_RESULT_BYTES);
+    }
+
+    private long getThresholdBytes(boolean isSmall) {
+        return isSmall ? budget.getLimitBytes() / 2 * 3 : budget.getLimitBytes();
     }
 
     private synchronized boolean tryReserveBytes(long byteCount, long thresholdBytes) {

@@ -24,25 +24,28 @@
  *   <li>In flight on a connection: 1,024 requests, 32 MiB of requests, or 1 MiB of unsent responses. One Fetch, and one
  *       request whose response can be far larger than itself. At the limit, the broker stops reading that connection.
  *   <li>Received bytes, including batches that wait for an append: {@code queued.max.request.bytes}. At the limit, only
- *       connections with nothing in flight are read, and one request above 64 KiB at a time. A request that stays
- *       incomplete for 20 to 30 s closes its connection, unless waiting batches delay it.
+ *       connections with nothing in flight are read. A request above 2 KiB waits in turn for a reserve of the same
+ *       size, of which there is one for requests up to 64 KiB and one for larger ones. A request that stays incomplete
+ *       for 20 to 30 s closes its connection, unless waiting batches delay it or its reserve's queue advances.
  *   <li>Batches that wait for an append: half of {@code queued.max.request.bytes}. At the limit, their connections are
  *       not read. At twice the setting, all requests above 64 KiB wait.
  *   <li>Requests in progress: an eighth of the heap each for Produce, Fetch and the rest. A connection with nothing in
  *       flight may exceed it by half with up to 1,000 fields, and may always send 64 fields with 2 KiB of strings. At
  *       the limit, requests wait. After 10 s, one other than Produce and Fetch closes its connection.
- *   <li>Results of more than 512 items: the same eighth as the other requests. At the limit, OffsetFetch,
- *       DescribeGroups and ListGroups get {@code COORDINATOR_LOAD_IN_PROGRESS}, and DescribeConfigs
+ *   <li>Results above 8 KiB: the same eighth as the other requests, and half as much again for those up to 250 KiB. At
+ *       the limit, OffsetFetch, DescribeGroups, ListGroups and ListTransactions get
+ *       {@code COORDINATOR_LOAD_IN_PROGRESS}, and DescribeConfigs and DescribeProducers
  *       {@code THROTTLING_QUOTA_EXCEEDED}. For other APIs the connection closes.
  *   <li>Requests and responses behind a JoinGroup or SyncGroup that has waited for 20 s: 2 KiB, while their pool is
  *       exhausted. At the limit, the connection closes.
  *   <li>Waits: 60 s for Produce, Fetch and admin requests; 10 s for ListOffsets; 500 ms for a Fetch that starts while
  *       {@code fetch_heap} is exhausted. At the limit, {@code REQUEST_TIMED_OUT}, or an empty Fetch response.
  *   <li>Unsent Fetch responses: {@code queued.max.response.bytes}. At the limit, they shrink to 64 KiB. At twice the
- *       limit a larger first batch is withheld. A response that stays unread for 20 to 30 s closes its connection.
- *   <li>Unsent other responses: half of {@code queued.max.response.bytes}, in addition. At the limit, one above 64 KiB
- *       waits for up to 10 s, and then closes its connection. One that stays unread for 3 to 13 s closes its
- *       connection.
+ *       limit a larger first batch is withheld, and at three times the limit all records. A response that stays unread
+ *       for 20 to 30 s closes its connection.
+ *   <li>Unsent other responses: half of {@code queued.max.response.bytes}, in addition. At the limit, one above 64 KiB,
+ *       and at three times the limit one above 2 KiB, waits for up to 10 s, and then closes its connection. One that
+ *       stays unread for 3 to 13 s closes its connection.
  *   <li>Shared Metadata responses: 1/32 of the heap. At the limit, whole responses are dropped first, and then the
  *       encoded topics.
  *   <li>Record errors in a Produce response: two per batch, and 10,000 more per request while {@code produce_heap} and

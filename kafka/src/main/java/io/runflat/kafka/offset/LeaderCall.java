@@ -21,10 +21,6 @@ final class LeaderCall {
         void runAction(Partition leader, LeaderCall call);
     }
 
-    /** Runs on a follower too. */
-    @FunctionalInterface
-    interface AnyRoleAction extends Action {}
-
     private final Shard shard;
     private final PartitionId partitionId;
     private final int leaderEpoch;
@@ -94,7 +90,7 @@ final class LeaderCall {
             return;
         }
         Errors error = Partitions.checkLeader(partition, leaderEpoch);
-        if (error == Errors.NONE || (action instanceof AnyRoleAction && !partition.isClosed())) {
+        if (error == Errors.NONE) {
             action.runAction(partition, this);
         } else if (!partition.isClosed() && partition.isLeadershipExpected()) {
             retryOrFail(error);

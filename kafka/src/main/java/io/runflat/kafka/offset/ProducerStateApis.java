@@ -1,28 +1,17 @@
 package io.runflat.kafka.offset;
 
-import io.runflat.common.Clock;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
-import io.runflat.kafka.protocol.RequestTimeouts;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shards;
-import io.runflat.storage.ProducerSummary;
 import io.runflat.storage.TransactionalProducer;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
-import org.apache.kafka.common.message.DescribeProducersResponseData;
-import org.apache.kafka.common.message.DescribeProducersResponseData.PartitionResponse;
-import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
-import org.apache.kafka.common.message.DescribeProducersResponseData.TopicResponse;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarker;
 import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
@@ -38,7 +27,6 @@ import org.apache.kafka.common.protocol.Errors;
  */
 public final class ProducerStateApis implements ApiFamily {
     private static final long ABORT_TIMEOUT_MS = 10_000;
-    private static final int NO_COORDINATOR_EPOCH = -1;
 
     private final Shards shards;
 
@@ -54,7 +42,7 @@ public final class ProducerStateApis implements ApiFamily {
                 0,
                 DescribeProducersRequestData.class,
                 AccessRule.checkInHandler(),
-                this::describeProducers);
+                (request, context) -> new DescribeProducersOperation(shards, request, context).scheduleSlice());
         registry.registerApi(
                 ApiKeys.WRITE_TXN_MARKERS,
                 1,
@@ -65,60 +53,6 @@ public final class ProducerStateApis implements ApiFamily {
                                 || permissions.isAllowedOnCluster(AclOperation.ALTER),
                         Errors.CLUSTER_AUTHORIZATION_FAILED),
                 this::abortTransactions);
-    }
-
-    private void describeProducers(DescribeProducersRequestData request, RequestContext context) {
-        DescribeProducersResponseData response = new DescribeProducersResponseData();
-        LeaderCalls calls = new LeaderCalls(
-                shards,
-                context.getPermissions(),
-                AclOperation.READ,
-                () -> context.runOnWorker(() -> context.sendResponse(response)));
-        for (DescribeProducersRequestData.TopicRequest topic : request.topics()) {
-            TopicResponse topicResponse = new TopicResponse().setName(topic.name());
-            response.topics().add(topicResponse);
-            for (int index : topic.partitionIndexes()) {
-                PartitionResponse result = new PartitionResponse().setPartitionIndex(index);
-                topicResponse.partitions().add(result);
-                calls.addCall(
-                        topic.name(),
-                        index,
-                        Partition.ANY_EPOCH,
-                        error -> result.setErrorCode(error.code()),
-                        (LeaderCall.AnyRoleAction)
-                                (replica, call) -> call.completeWithResult(() -> result.setActiveProducers(
-                                        listProducers(replica, call.getLoop().getClock()))));
-            }
-        }
-        calls.startCalls(RequestTimeouts.DEFAULT_MS);
-    }
-
-    private static List<ProducerState> listProducers(Partition replica, Clock clock) {
-        long clockOffsetMs = clock.getWallClockMs() - clock.getMonotonicMs();
-        Map<Long, ProducerState> states = new LinkedHashMap<>();
-        for (ProducerSummary producer : replica.listProducers()) {
-            states.put(
-                    producer.producerId(),
-                    createState(producer.producerId())
-                            .setProducerEpoch(producer.epoch())
-                            .setLastSequence(producer.lastSequence())
-                            .setLastTimestamp(producer.appendTimeMs() + clockOffsetMs));
-        }
-        for (TransactionalProducer producer : replica.getTransactionHistory().listProducers()) {
-            ProducerState state = states.computeIfAbsent(producer.producerId(), ProducerStateApis::createState);
-            if (producer.epoch() > state.producerEpoch()) {
-                state.setProducerEpoch(producer.epoch()).setLastSequence(-1);
-            }
-            state.setCurrentTxnStartOffset(producer.firstOffset());
-            if (!producer.isOpen()) {
-                state.setLastTimestamp(producer.controlTimeMs() + clockOffsetMs);
-            }
-        }
-        return new ArrayList<>(states.values());
-    }
-
-    private static ProducerState createState(long producerId) {
-        return new ProducerState().setProducerId(producerId).setCoordinatorEpoch(NO_COORDINATOR_EPOCH);
     }
 
     private void abortTransactions(WriteTxnMarkersRequestData request, RequestContext context) {

@@ -29,6 +29,9 @@ public final class Workers {
         /** Searching a stored batch for a timestamp. */
         LOOKUP,
 
+        /** Matching a client's pattern against transactional IDs. */
+        PATTERN,
+
         SASL
     }
 
@@ -57,13 +60,14 @@ public final class Workers {
                 case DECOMPRESSION -> shardCount;
                 case BULK_DECOMPRESSION, LOOKUP -> Math.min(Math.ceilDiv(shardCount, 2), maxBulkThreadCount);
                 case REQUEST, SASL -> Math.ceilDiv(shardCount, 2);
+                case PATTERN -> 1;
             };
             String prefix = kind.name().toLowerCase(Locale.ROOT).replace('_', '-') + "-";
             List<EventLoop> loops = IntStream.range(0, threadCount)
                     .mapToObj(index -> loopFactory.apply(prefix + index))
                     .toList();
             int busyPercent = switch (kind) {
-                case REQUEST -> BACKGROUND_PERCENT;
+                case REQUEST, PATTERN -> BACKGROUND_PERCENT;
                 case LOOKUP -> 2 * BACKGROUND_PERCENT;
                 case DECOMPRESSION, BULK_DECOMPRESSION, SASL -> 100;
             };

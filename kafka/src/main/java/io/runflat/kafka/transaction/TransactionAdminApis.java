@@ -5,7 +5,6 @@ import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.TransactionCoordinators;
 import io.runflat.groups.assignment.TopicPatterns;
 import io.runflat.groups.model.TransactionListing;
-import io.runflat.groups.model.TransactionState;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
@@ -18,16 +17,10 @@ import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData.TopicData;
@@ -38,12 +31,6 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** DescribeTransactions and ListTransactions. */
 final class TransactionAdminApis implements ApiFamily {
-    /** Kafka's states, two of which never occur here. */
-    private static final Set<String> STATE_NAMES = Stream.concat(
-                    Arrays.stream(TransactionState.values()).map(TransactionState::getProtocolName),
-                    Stream.of("PrepareEpochFence", "Dead"))
-            .collect(Collectors.toUnmodifiableSet());
-
     private final TransactionCoordinators coordinators;
     private final Shards shards;
 
@@ -130,49 +117,6 @@ final class TransactionAdminApis implements ApiFamily {
                     new ListTransactionsResponseData().setErrorCode(Errors.INVALID_REGULAR_EXPRESSION.code()));
             return;
         }
-        Predicate<String> matchesPattern = pattern.isEmpty() ? _ -> true : TopicPatterns.compileFilter(pattern);
-        coordinators.listTransactions(listing -> context.runOnWorker(() -> {
-            List<TransactionListing.Entry> entries = listing.entries().stream()
-                    .filter(createFilter(request, context))
-                    .filter(entry -> matchesPattern.test(entry.transactionalId()))
-                    .toList();
-            // The admin client retries only this error.
-            boolean isComplete = listing.error() == CoordinatorError.NONE
-                    && context.tryReserveHeap((long) entries.size() * RequestContext.ITEM_HEAP_BYTES);
-            context.sendResponse(
-                    isComplete
-                            ? createListResponse(request, entries)
-                            : new ListTransactionsResponseData()
-                                    .setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code()));
-        }));
-    }
-
-    private static Predicate<TransactionListing.Entry> createFilter(
-            ListTransactionsRequestData request, RequestContext context) {
-        Set<String> states = new HashSet<>(request.stateFilters());
-        Set<Long> producerIds = new HashSet<>(request.producerIdFilters());
-        Permissions permissions = context.getPermissions();
-        long nowMs = context.getLoop().getClock().getWallClockMs();
-        return entry -> (states.isEmpty() || states.contains(entry.state().getProtocolName()))
-                && (producerIds.isEmpty()
-                        || producerIds.contains(entry.producer().producerId()))
-                && (request.durationFilter() < 0
-                        || (entry.startWallClockMs() >= 0
-                                && nowMs - entry.startWallClockMs() > request.durationFilter()))
-                && permissions.hasTransactionalIdOperation(AclOperation.DESCRIBE, entry.transactionalId());
-    }
-
-    private static ListTransactionsResponseData createListResponse(
-            ListTransactionsRequestData request, List<TransactionListing.Entry> entries) {
-        return new ListTransactionsResponseData()
-                .setUnknownStateFilters(request.stateFilters().stream()
-                        .filter(name -> !STATE_NAMES.contains(name))
-                        .toList())
-                .setTransactionStates(entries.stream()
-                        .map(entry -> new ListTransactionsResponseData.TransactionState()
-                                .setTransactionalId(entry.transactionalId())
-                                .setProducerId(entry.producer().producerId())
-                                .setTransactionState(entry.state().getProtocolName()))
-                        .toList());
+        new ListTransactionsOperation(coordinators, request, pattern, context).startListing();
     }
 }

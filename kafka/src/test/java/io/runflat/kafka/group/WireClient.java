@@ -105,6 +105,7 @@ final class WireClient {
     private final class Context implements RequestContext {
         private final short version;
         private final Consumer<ApiMessage> callback;
+        private long resultBytes;
 
         Context(short version, Consumer<ApiMessage> callback) {
             this.version = version;
@@ -192,6 +193,27 @@ final class WireClient {
         @Override
         public boolean tryReserveHeap(long byteCount) {
             return heapAvailable;
+        }
+
+        @Override
+        public boolean tryReserveResult(long byteCount) {
+            resultBytes += byteCount;
+            return heapAvailable || resultBytes <= MAX_INLINE_ITEM_COUNT * ITEM_HEAP_BYTES;
+        }
+
+        @Override
+        public void releaseResult(long byteCount) {
+            resultBytes -= byteCount;
+        }
+
+        @Override
+        public boolean cancelIfClosed() {
+            return false;
+        }
+
+        @Override
+        public void runOnPatternWorker(Runnable step) {
+            runOnWorker(step);
         }
 
         @Override

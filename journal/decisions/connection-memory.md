@@ -1,0 +1,35 @@
+# Memory that grows with the number of connections
+
+## Problem
+
+Each pool let a connection exceed it by a fixed allowance, so that one client could not block all others. The allowances were 256 KiB for requests, 64 KiB for each kind of response and 128 KiB for results,
+and a connection is planned with 128 KiB of the machine. Three eighths of `max.connections` [ended a broker](../bugs/load-4-produce-burst-exhausts-direct-memory.md) with ordinary requests.
+
+## Options for requests
+
+| Option | Result |
+|---|---|
+| A lower `max.connections` | Not built. It would be 2,000 per GiB, for a state that is rare |
+| Charge the declared size of every request before reading it | Not built. One idle client with a size prefix of 100 MiB would stop all others, also while the pool is empty |
+| Keep the single connection that may exceed the pool, and shrink the allowance | Not built. Waiting connections poll for that permission, in no order, and it ends before the request's bytes are released |
+| An allowance of 2 KiB, and two queues that admit whole requests | Chosen. Heartbeats, Metadata and most Fetch requests fit the allowance. An admitted request needs nothing more, so incomplete requests cannot deadlock |
+
+A reservation lasts until the request's bytes are released or the pool covers them. The queues are used only while the pool is exhausted, so the main path has none.
+
+A request in a queue is not closed as stalled while that queue advances. Exempting every waiting request would be wrong: clients that never complete would then leave one at a time, after 20 s each.
+
+## The resulting bounds
+
+With defaults, *P* is 1/32 of the memory, from 32 to 256 MiB. These are counted, not measured.
+
+| Use | Bound | With 1 GiB |
+|---|---|---|
+| Requests | 3 *P*, plus one request of `socket.request.max.bytes` | 96 + 100 MiB |
+| Fetch responses | 3 *P* | 96 MiB |
+| Other responses | 1.5 *P*, plus one response per worker | 48 MiB |
+| Allowances | About 8 KiB per connection | 64 MiB |
+| Storage | 125% of a quarter of the memory | 320 MiB |
+| Heap | A quarter of the memory | 256 MiB |
+
+Direct memory outside storage thus stays below its limit of three quarters. The sum is 980 of 1,024 MiB, which leaves the JVM too little only if everything peaks at once, beside a request of 100 MiB.
+A read buffer may be twice as large as its charged bytes. TLS adds up to two records of 16 KiB per connection, and a partial record keeps its read buffer; neither is charged.

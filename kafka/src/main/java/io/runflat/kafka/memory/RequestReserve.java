@@ -1,0 +1,73 @@
+package io.runflat.kafka.memory;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/**
+ * Admits whole requests, in the order of their arrival, while {@link ClientMemory.Pool#REQUESTS} is exhausted. An
+ * admitted request needs no further memory to complete, so incomplete requests cannot deadlock. Thread-safe.
+ */
+final class RequestReserve {
+    /** One request's position in the queue, and then its charge. */
+    final class Reservation {
+        private final int sizeBytes;
+        private final Runnable grantListener;
+        private volatile boolean isGranted;
+
+        private Reservation(int sizeBytes, Runnable grantListener) {
+            this.sizeBytes = sizeBytes;
+            this.grantListener = grantListener;
+        }
+
+        boolean isGranted() {
+            return isGranted;
+        }
+
+        /** Grows with each request of this reserve that has arrived completely. */
+        long getCompletedCount() {
+            synchronized (RequestReserve.this) {
+                return completedCount;
+            }
+        }
+
+        void recordCompletion() {
+            synchronized (RequestReserve.this) {
+                completedCount += isGranted ? 1 : 0;
+            }
+        }
+
+        /** Called once. */
+        void releaseBytes() {
+            synchronized (RequestReserve.this) {
+                if (!waiting.remove(this)) {
+                    budget.releaseBytes(sizeBytes);
+                    grantReservations();
+                }
+            }
+        }
+    }
+
+    private final ClientMemoryBudget budget;
+    private final SequencedSet<Reservation> waiting = new LinkedHashSet<>();
+    private long completedCount;
+
+    RequestReserve(ClientMemoryBudget budget) {
+        this.budget = budget;
+    }
+
+    /** {@code grantListener} runs on any thread and under this object's lock, possibly before the return. */
+    synchronized Reservation addReservation(int sizeBytes, Runnable grantListener) {
+        Reservation reservation = new Reservation(sizeBytes, grantListener);
+        waiting.add(reservation);
+        grantReservations();
+        return reservation;
+    }
+
+    private void grantReservations() {
+        while (!waiting.isEmpty() && budget.tryAddBytes(waiting.getFirst().sizeBytes)) {
+            Reservation reservation = waiting.removeFirst();
+            reservation.isGranted = true;
+            reservation.grantListener.run();
+        }
+    }
+}
