@@ -69,6 +69,16 @@ final class TestDirectory implements DataDirectory {
     }
 
     @Override
+    public long getBacklogLimitBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean hasMostOfReserve() {
+        return true;
+    }
+
+    @Override
     public boolean hasSpareSpace() {
         return true;
     }

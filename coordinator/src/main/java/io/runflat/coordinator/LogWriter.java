@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
 import io.runflat.coordinator.Entry.Change;
 import io.runflat.coordinator.Entry.SnapshotChunk;
+import io.runflat.replication.AppendRequest;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import java.util.ArrayDeque;
@@ -50,10 +51,19 @@ public final class LogWriter<C> {
     }
 
     public void writeChange(C change, int maxBytes, Consumer<CoordinatorError> callback) {
+        writeChange(change, maxBytes, /* endsTransaction= */ false, callback);
+    }
+
+    /** See {@link AppendRequest#setEndsTransaction}. */
+    public void writeTransactionEnd(C change, Consumer<CoordinatorError> callback) {
+        writeChange(change, DEFAULT_MAX_CHANGE_BYTES, /* endsTransaction= */ true, callback);
+    }
+
+    private void writeChange(C change, int maxBytes, boolean endsTransaction, Consumer<CoordinatorError> callback) {
         int leaderEpoch = partition.getInfo().leaderEpoch();
         Change<C> entry = new Change<>(leaderEpoch, change);
         changeListener.accept(entry);
-        writeEntry(entry, maxBytes, error -> {
+        writeEntry(entry, maxBytes, endsTransaction, error -> {
             boolean sameEpoch = partition.getInfo().leaderEpoch() == leaderEpoch;
             callback.accept(sameEpoch ? error : CoordinatorError.NOT_COORDINATOR);
         });
@@ -76,10 +86,11 @@ public final class LogWriter<C> {
     }
 
     void writeChunk(SnapshotChunk<C> chunk, Consumer<CoordinatorError> callback) {
-        writeEntry(chunk, Integer.MAX_VALUE, callback);
+        writeEntry(chunk, Integer.MAX_VALUE, /* endsTransaction= */ false, callback);
     }
 
-    private void writeEntry(Entry<C> entry, int maxBytes, Consumer<CoordinatorError> callback) {
+    private void writeEntry(
+            Entry<C> entry, int maxBytes, boolean endsTransaction, Consumer<CoordinatorError> callback) {
         ByteBuf batch = EntryBatches.encodeBatch(
                 format.encodeEntry(entry), loop.getClock().getWallClockMs());
         if (batch.readableBytes() > maxBytes) {
@@ -88,10 +99,9 @@ public final class LogWriter<C> {
             long writeIndex = writeCount++;
             pendingWriteIndexes.add(writeIndex);
             partition.append(
-                    batch,
-                    0,
-                    batch.readableBytes(),
-                    timeoutMs,
+                    new AppendRequest(null, timeoutMs)
+                            .setBatch(batch, 0, batch.readableBytes())
+                            .setEndsTransaction(endsTransaction),
                     (error, _, _) -> loop.execute(() -> {
                         pendingWriteIndexes.remove(writeIndex);
                         callback.accept(toCoordinatorError(error));

@@ -15,6 +15,7 @@ public final class AppendRequest {
     private int index;
     private int length;
     private boolean violatesTopicRules;
+    private boolean endsTransaction;
     private @Nullable TransactionalClient transactionalClient;
 
     /** {@code origin} is null for an append of the broker itself. */
@@ -48,6 +49,16 @@ public final class AppendRequest {
 
     public @Nullable TransactionalClient getTransactionalClient() {
         return transactionalClient;
+    }
+
+    /** Marks a coordinator's decision of an ongoing transaction, which is appended even without disk space. */
+    public AppendRequest setEndsTransaction(boolean isEnd) {
+        endsTransaction = isEnd;
+        return this;
+    }
+
+    public boolean endsTransaction() {
+        return endsTransaction;
     }
 
     public boolean violatesTopicRules() {

@@ -3,6 +3,7 @@ package io.runflat.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.TransactionalProducerIds;
 import io.runflat.replication.TestBroker.AppendResult;
@@ -65,6 +66,29 @@ class ParticipantTest {
         assertThat(result.error).isEqualTo(PartitionError.NONE);
         assertThat(sendBatch(0, 1).error).isEqualTo(PartitionError.NONE);
         assertThat(heldRequests).isEmpty();
+    }
+
+    /** The uncommitted batch precedes the control batch, so a follower that rejected it would block the abort. */
+    @Test
+    void fullDirectoriesStoreTheEndOfAnOpenTransactionButNoOtherControlBatch() {
+        List<TestBroker> replicas = List.of(cluster.getBroker(1), cluster.getBroker(2), cluster.getBroker(3));
+        openTransaction(0, 1);
+        stallFollowers(true);
+        cluster.getBroker(1).append(2);
+        waitForMessages();
+        replicas.forEach(TestBroker::reduceFreeSpaceToReserve);
+        cluster.scheduler.runForMs(2_000);
+        stallFollowers(false);
+        replicas.forEach(broker -> broker.reportedHealth = DirectoryHealth.FULL);
+        cluster.commitIsr(1, 2);
+        cluster.scheduler.runForMs(2_000);
+        assertThat(cluster.waitForResult(cluster.getBroker(1).append(3)).error)
+                .isEqualTo(PartitionError.NOT_ENOUGH_REPLICAS);
+
+        assertThat(sendDecision(0, 1, 1, false)).hasValue(Status.APPLIED);
+        assertThat(getLeader().getReadBounds()).isEqualTo(new ReadBounds(0, 3, 3));
+        assertThat(sendDecision(1, 2, 2, false)).hasValue(Status.RETRY);
+        assertThat(getLeader().getLogEndOffset()).isEqualTo(3);
     }
 
     @Test

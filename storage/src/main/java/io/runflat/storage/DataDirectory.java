@@ -56,6 +56,15 @@ public interface DataDirectory {
     /** The free space beyond the level of {@link #hasSpareSpace}, or a negative number below that level. */
     long getSpareBytes();
 
+    /**
+     * Returns how many bytes of one log may wait for an upload or compaction while there is no spare space. It is a
+     * share of the space that remains until the directory is full, so the backlogs together never take all of that.
+     */
+    long getBacklogLimitBytes();
+
+    /** Returns whether three quarters of the reserve are free. Compaction needs half of it. */
+    boolean hasMostOfReserve();
+
     BackgroundLimit getBackgroundLimit();
 
     DeferralLevel getDeferralLevel();

@@ -13,6 +13,9 @@ public record ProtocolVersions(int lowest, int highest) {
     /** Snapshot pieces have storage format 5. */
     public static final int SNAPSHOT_FORMAT_5 = 5;
 
+    /** A follower reports whether it has disk space for new records. */
+    public static final int APPEND_SPACE = 5;
+
     /** A release that changes a message raises {@code highest}, and keeps the previous release's in the range. */
     public static final ProtocolVersions SUPPORTED = new ProtocolVersions(3, 5);
 

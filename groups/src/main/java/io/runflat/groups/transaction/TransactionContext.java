@@ -13,6 +13,8 @@ import io.runflat.groups.log.LogEntry.TransactionUpdate;
 import io.runflat.groups.log.StoredProducer;
 import io.runflat.groups.log.TransactionChange;
 import io.runflat.groups.log.TransactionChange.AllocatedId;
+import io.runflat.groups.log.TransactionChange.ProducerRetired;
+import io.runflat.groups.log.TransactionChange.TransactionDecided;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.ProducerEpoch;
@@ -69,15 +71,19 @@ public record TransactionContext(
             @Nullable StoredProducer stored,
             TransactionChange change,
             Consumer<CoordinatorError> callback) {
-        runtime.getWriter()
-                .writeChange(
-                        new TransactionUpdate(
-                                transactionalId,
-                                (stored == null ? ProducerEpoch.NONE : stored.getCurrentEpoch()).producerId(),
-                                stored == null ? TransactionUpdate.NO_NUMBER : stored.getNumber(),
-                                clock.estimateWriteTimeMs(),
-                                change),
-                        callback);
+        TransactionUpdate update = new TransactionUpdate(
+                transactionalId,
+                (stored == null ? ProducerEpoch.NONE : stored.getCurrentEpoch()).producerId(),
+                stored == null ? TransactionUpdate.NO_NUMBER : stored.getNumber(),
+                clock.estimateWriteTimeMs(),
+                change);
+        if (stored != null
+                && stored.isOngoing()
+                && (change instanceof TransactionDecided || change instanceof ProducerRetired)) {
+            runtime.getWriter().writeTransactionEnd(update, callback);
+        } else {
+            runtime.getWriter().writeChange(update, callback);
+        }
     }
 
     /** See {@link TransactionRouter#repeatRequest}. */

@@ -61,7 +61,7 @@ final class AdmissionRules {
                 && producers.classifyBatch(source, index) == ProducerHistory.NEXT_IN_SEQUENCE
                 && (RecordBatches.getBaseSequence(source, index) > 0
                         || producers.containsProducer(RecordBatches.getProducerId(source, index)))
-                && hasMemory(request.getLength());
+                && hasCapacity(request.getLength(), leader);
     }
 
     Decision decideBatch(IncomingBatch batch, @Nullable Leader leader, WaitingBatches earlier) {
@@ -83,7 +83,7 @@ final class AdmissionRules {
             Decision decision = duplicates.searchUnknownProducer(batch, leader, earlier);
             return decision instanceof Append ? new Reject(PartitionError.TOPIC_RULE_VIOLATED) : decision;
         }
-        if (!leader.hasEnoughReplicas()) {
+        if (!(batch.endsTransaction ? leader.canCommit() : leader.hasEnoughReplicas())) {
             // A leader that may have been replaced sends the client to refresh its metadata.
             return leader.isConfirmed() ? new Reject(PartitionError.NOT_ENOUGH_REPLICAS) : NOT_LEADER;
         }
@@ -112,7 +112,7 @@ final class AdmissionRules {
             }
             return new Reject(PartitionError.TOO_MANY_PRODUCERS);
         }
-        if (!earlier.containsReason(Wait.MEMORY) && hasMemory(batch.length)) {
+        if (!earlier.containsReason(Wait.MEMORY) && hasCapacity(batch.length, leader)) {
             return new Append(leader);
         }
         // A client without sequences may retry in any order, so a slow disk delays its batches and does not reject
@@ -128,11 +128,14 @@ final class AdmissionRules {
         return new Reject(PartitionError.STORAGE_ERROR);
     }
 
-    private boolean hasMemory(int sizeBytes) {
+    /** {@link Leader#hasEnoughReplicas} covers the disk space of a log that uses the reserve. */
+    private boolean hasCapacity(int sizeBytes, Leader leader) {
         WalBypass bypass = log.getBypass();
-        boolean hasCapacity = bypass.isActive()
+        boolean hasMemory = bypass.isActive()
                 ? bypass.hasCapacity(sizeBytes)
-                : replica.getStore().hasCapacity(sizeBytes);
-        return hasCapacity && !log.exceedsUncommittedLimit(sizeBytes) && !replica.isOutOfTieredSpace();
+                : replica.getStore().hasMemoryCapacity(sizeBytes);
+        return hasMemory
+                && !log.exceedsUncommittedLimit(sizeBytes)
+                && (leader.hasAppendSpace() || replica.getSpace().usesReserve());
     }
 }

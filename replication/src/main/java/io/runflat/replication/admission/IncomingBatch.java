@@ -34,6 +34,7 @@ final class IncomingBatch implements AppendCallback {
     final BatchSupport support;
     final ProducerKind kind;
     final boolean violatesTopicRules;
+    final boolean endsTransaction;
     final @Nullable TransactionalClient transactionalClient;
 
     /** In the shard's time. */
@@ -98,6 +99,7 @@ final class IncomingBatch implements AppendCallback {
         this.length = request.getLength();
         this.timeoutMs = request.getTimeoutMs();
         this.violatesTopicRules = request.violatesTopicRules();
+        this.endsTransaction = request.endsTransaction();
         this.transactionalClient = request.getTransactionalClient();
         this.callback = callback;
         this.shard = shard;

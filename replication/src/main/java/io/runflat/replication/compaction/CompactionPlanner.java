@@ -1,6 +1,5 @@
 package io.runflat.replication.compaction;
 
-import io.runflat.common.DirectoryHealth;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.CleanupPolicy;
 import io.runflat.metadata.TopicConfig;
@@ -36,7 +35,7 @@ final class CompactionPlanner {
     private final long segmentMs;
     private final double laggingBytes;
     private final long retentionBytes;
-    private final boolean isDirectoryFull;
+    private final boolean needsSpace;
 
     /**
      * The runs of consecutive intact ranges. Keys are applied beyond one only if a peer supplies the offsets in
@@ -62,8 +61,8 @@ final class CompactionPlanner {
         this.segmentMs = replica.getTopic().config().segmentMs();
         this.retentionBytes = policy.deletes() ? replica.getTopic().config().retentionBytes() : LogConfig.UNLIMITED;
         this.laggingBytes = getLaggingBytes(replica.getTopic().config());
-        this.isDirectoryFull = replica.getDirectory().getHealth() == DirectoryHealth.FULL;
-        this.blockedRanges = isDirectoryFull || !replica.getDirectory().hasSpareSpace()
+        this.needsSpace = replica.getSpace().needsCompaction();
+        this.blockedRanges = needsSpace || !replica.getDirectory().hasSpareSpace()
                 ? log.getRanges().listAbsentRanges().stream()
                         .map(AbsentRange::range)
                         .toList()
@@ -229,10 +228,10 @@ final class CompactionPlanner {
 
     /**
      * Returns whether the due pass of {@code replica} cannot wait for the background budget, because of
-     * {@code retention.bytes} or a full directory.
+     * {@code retention.bytes} or disk space.
      */
     static boolean isLagging(ReplicaState replica) {
-        return replica.getDirectory().getHealth() == DirectoryHealth.FULL
+        return replica.getSpace().needsCompaction()
                 || (replica.getTopic().config().retentionBytes() != LogConfig.UNLIMITED
                         && new CompactionPlanner(replica, new CleanOffsetHistory()).hasLaggingSection());
     }
@@ -247,7 +246,7 @@ final class CompactionPlanner {
         boolean exceedsRetention = retentionBytes != LogConfig.UNLIMITED
                 && backlog.totalBytes() > retentionBytes
                 && backlog.dirtyRangeBytes() >= minDirtyBytes;
-        return backlog.dirtyBytes() > 0 && (exceedsRetention || isDirectoryFull);
+        return backlog.dirtyBytes() > 0 && (exceedsRetention || needsSpace);
     }
 
     /** The last record stays, because some clients reach the end of a log only by reading it. */
@@ -273,9 +272,9 @@ final class CompactionPlanner {
         for (HeldRange held : section) {
             OffsetRange range = held.range();
             if (range.endOffset() > cleanOffset) {
-                // A full directory receives no write that would end the newest segment.
+                // A log without space receives no write that would end the newest segment.
                 boolean isActive = range.endOffset() == heldEndOffset
-                        && !isDirectoryFull
+                        && !needsSpace
                         && !held.times().compaction().isCompacted()
                         && !isOlderThan(held, Math.min(policy.getMaxWaitMs(), segmentMs))
                         && range.startOffset() >= requestedOffset;

@@ -125,6 +125,10 @@ public final class Follower implements LogComparison.Listener {
         return stopped;
     }
 
+    void requestTick() {
+        subscribeTask.activate();
+    }
+
     public void reportProgress() {
         if (stream != null) {
             stream.requestReport(true);
@@ -169,7 +173,8 @@ public final class Follower implements LogComparison.Listener {
                         "Leader of " + replica + " sent an invalid batch after " + log.getEndPosition());
             }
             int size = RecordBatches.getSize(batches, index);
-            if (!flowControl.admitBatch(size, log.getEndOffset() < highWatermark)) {
+            boolean canSkip = log.getEndOffset() < highWatermark && !RecordBatches.isControl(batches, index);
+            if (!flowControl.admitBatch(size, canSkip)) {
                 return false;
             }
             // After the admission, because a closed log has ignored the marker.
@@ -517,7 +522,8 @@ public final class Follower implements LogComparison.Listener {
             unsubscribe();
             subscribe(getPreferredKind());
         }
-        return (!isReceiving() || admissionDeferred) && !stopped;
+        boolean awaitsSpace = stream != null && stream.pollSpace();
+        return (!isReceiving() || admissionDeferred || awaitsSpace) && !stopped;
     }
 
     private ConnectionKind getPreferredKind() {

@@ -6,7 +6,7 @@ import io.runflat.common.DirectoryId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.Impairment;
 import io.runflat.metadata.PartitionInfo;
-import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.state.AppendSpace;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.LogStore;
@@ -24,6 +24,7 @@ final class FollowerFlowControl {
     /** The size of the batch for which the log store last had no capacity, or 0. */
     private int rejectedBatchBytes;
 
+    private boolean canSkipRejectedBatch;
     private long nextSkipMs;
 
     FollowerFlowControl(ReplicaState replica) {
@@ -46,7 +47,8 @@ final class FollowerFlowControl {
 
     /**
      * Outside the ISR, an unhealthy directory gets no writes, so that it frees its memory and recovers, unless the
-     * partition cannot take writes or commit its epoch marker without it, or needs it as a standby.
+     * partition cannot take writes or commit its epoch marker without it, or needs it as a standby. Nor does a log that
+     * exceeds its backlog limit.
      */
     boolean shouldFollow() {
         if (inIsr) {
@@ -57,8 +59,8 @@ final class FollowerFlowControl {
             return false;
         }
         DirectoryHealth health = replica.getDirectory().getHealth();
-        return health == DirectoryHealth.HEALTHY
-                || (health == DirectoryHealth.FULL && isBlockingCommit())
+        return (health == DirectoryHealth.HEALTHY && replica.getSpace().isAvailable())
+                || ((health == DirectoryHealth.HEALTHY || health == DirectoryHealth.FULL) && isBlockingCommit())
                 || (health == DirectoryHealth.DEGRADED
                         && (replica.getInfo().lacksWritableReplicas(replica.getShard()::findBroker)
                                 || isDegradedStandby()));
@@ -77,19 +79,35 @@ final class FollowerFlowControl {
     }
 
     /**
-     * Returns whether the batch may be appended, and remembers a rejection. A full disk takes the uncommitted batches
-     * of earlier epochs, since the leader's marker cannot commit before them. It skips the committed ones, except in
-     * the offsets topic.
+     * Returns whether the batch may be appended, and remembers a rejection.
+     *
+     * @param canSkip whether the batch is committed and not a control batch, which is smaller than a skip
      */
-    boolean admitBatch(int batchBytes, boolean isCommitted) {
-        boolean blocksEpochMarker = (!isCommitted || replica.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME))
-                && replica.getDirectory().getHealth() == DirectoryHealth.FULL
-                && replica.getLog().getEndEpoch() < replica.getInfo().leaderEpoch();
-        if (hasCapacity(batchBytes) || (blocksEpochMarker && replica.getStore().hasMemoryCapacity(batchBytes))) {
+    boolean admitBatch(int batchBytes, boolean canSkip) {
+        if (hasCapacity(batchBytes) || canUseReserve(batchBytes, canSkip)) {
             return true;
         }
         rejectedBatchBytes = batchBytes;
+        canSkipRejectedBatch = canSkip;
         return false;
+    }
+
+    /**
+     * A full disk takes the batches that must commit before the leader's epoch marker or the end of a transaction can.
+     * They are few, because a leader with too few writable replicas admits no records. In the offsets topic, which no
+     * follower may skip, the leader admits records while its quorum reports space.
+     */
+    private boolean canUseReserve(int batchBytes, boolean canSkip) {
+        PartitionInfo info = replica.getInfo();
+        AppendSpace space = replica.getSpace();
+        if (replica.getDirectory().getHealth() != DirectoryHealth.FULL
+                || (canSkip && !space.usesReserve())
+                || !replica.getStore().hasMemoryCapacity(batchBytes)) {
+            return false;
+        }
+        boolean isNeeded = info.lacksWritableReplicas(replica.getShard()::findBroker)
+                && (inIsr || !space.usesReserve() || info.isr().size() < info.minInsyncReplicas());
+        return isNeeded || space.isAvailable() || replica.getLog().getEndEpoch() < info.leaderEpoch();
     }
 
     void recordSubscription() {
@@ -106,26 +124,27 @@ final class FollowerFlowControl {
     boolean canMakeProgress() {
         return shouldFollow()
                 && (hasCapacity(rejectedBatchBytes)
+                        || (rejectedBatchBytes > 0 && canUseReserve(rejectedBatchBytes, canSkipRejectedBatch && inIsr))
                         || hasUncommittedData()
                         || (isBlockingCommit() && rejectedBatchBytes == 0));
     }
 
     /**
-     * A full follower polls the log start, and must subscribe once after a forced election to learn how far that
-     * applies.
+     * A follower without space polls the log start, and must subscribe once after a forced election to learn how far
+     * that applies.
      */
     boolean needsLogComparison() {
-        return replica.getDirectory().getHealth() == DirectoryHealth.FULL
+        return replica.getSpace().needsPolling()
                 && replica.findCommonPrefixEnd().isEmpty();
     }
 
     /**
-     * Returns whether a full follower should subscribe to skip to the high watermark. The records that it has missed
-     * may supersede its own, and compaction reads their keys once they are an absent range. In a tiered log, it can
-     * adopt the leader's remote head, and so evict, only once that is within its committed offsets.
+     * Returns whether a follower without space should subscribe to skip to the high watermark. The records that it has
+     * missed may supersede its own, and compaction reads their keys once they are an absent range. In a tiered log, it
+     * can adopt the leader's remote head, and so evict, only once that is within its committed offsets.
      */
     boolean needsSkip() {
-        return replica.getDirectory().getHealth() == DirectoryHealth.FULL
+        return replica.getSpace().needsPolling()
                 && (replica.getTopic().config().isCompacted()
                         ? replica.getShard().getTimeMs() >= nextSkipMs
                         : replica.getPolledHeadOffset() > replica.getLog().getCommittedOffset())

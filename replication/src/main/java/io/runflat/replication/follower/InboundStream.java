@@ -12,6 +12,8 @@ import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RemoteHead;
+import io.runflat.transport.ProtocolVersions;
+import org.jspecify.annotations.Nullable;
 
 /** One subscription of a follower, and what it has yet to tell the leader. */
 final class InboundStream {
@@ -33,6 +35,9 @@ final class InboundStream {
     private long leaderHighWatermark;
     private long durableStartOffset;
     private long reportedStartOffset;
+
+    /** Null before the first report. */
+    private @Nullable Boolean reportedSpace;
     /** The size of the range that the next snapshot skips. */
     private long skippedBytes = NO_SKIP;
 
@@ -210,9 +215,31 @@ final class InboundStream {
         }
     }
 
+    /** Returns whether the last report had no space. No data may follow it, so the follower polls for the change. */
+    boolean pollSpace() {
+        boolean lackedSpace = reportedSpace != null && !reportedSpace;
+        if (lackedSpace && replica.getSpace().isAvailable()) {
+            requestReport(true);
+        }
+        return lackedSpace;
+    }
+
+    private void writeSpace(ByteBuf message, long streamId) {
+        boolean hasSpace = replica.getSpace().isAvailable();
+        if ((reportedSpace == null || reportedSpace != hasSpace)
+                && receiver.getProtocolVersion() >= ProtocolVersions.APPEND_SPACE) {
+            reportedSpace = hasSpace;
+            FollowerMessages.writeAppendSpace(message, streamId, hasSpace);
+            if (!hasSpace) {
+                follower.requestTick();
+            }
+        }
+    }
+
     private void writeReport(ByteBuf message, long streamId) {
         PartitionLog log = replica.getLog();
         int leaderEpoch = subscription.leaderEpoch();
+        writeSpace(message, streamId);
         FollowerMessages.writeReport(
                 message,
                 streamId,

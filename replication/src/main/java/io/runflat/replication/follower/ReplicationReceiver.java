@@ -104,6 +104,10 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
         sendQueue.add(stream);
     }
 
+    int getProtocolVersion() {
+        return connection.getProtocolVersion();
+    }
+
     void scheduleSend(boolean urgent) {
         if (urgent) {
             sendTask.requestRun();

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which followers a leader proposes to remove from the ISR or to admit, and whether enough are in sync. */
@@ -39,14 +40,50 @@ final class IsrPolicy {
 
     /** Returns whether enough ISR members are able to store a new write. */
     boolean hasEnoughReplicas() {
-        PartitionInfo info = replica.getInfo();
-        int availableCount = 0;
+        return hasEnoughMembers(this::isWritable);
+    }
+
+    /** Also counts the members with a full directory. */
+    boolean canCommit() {
+        return hasEnoughMembers(_ -> true);
+    }
+
+    boolean haveFollowersSpace() {
+        return hasEnoughMembers(member -> member.hasAppendSpace);
+    }
+
+    /** Counts the leader, and the available ISR members that satisfy {@code condition}. */
+    private boolean hasEnoughMembers(Predicate<ReplicaProgress> condition) {
+        int memberCount = 0;
         for (ReplicaProgress member : replicaSet.getReplicas()) {
-            if (member.inIsr && (isSelf(member) || isAvailable(member, info))) {
-                availableCount++;
+            if (member.inIsr && (isSelf(member) || (isAvailable(member) && condition.test(member)))) {
+                memberCount++;
             }
         }
-        return availableCount >= info.minInsyncReplicas();
+        return memberCount >= replica.getInfo().minInsyncReplicas();
+    }
+
+    /**
+     * An ISR member stores every batch until its directory is full. So one without space leaves if the others suffice,
+     * before this log's backlog stops the other logs of its directory.
+     */
+    void proposeRemovalForSpace() {
+        for (ReplicaProgress member : replicaSet.getReplicas()) {
+            if (member.inIsr && isExcludedForSpace(member) && !proposer.hasOpenProposal()) {
+                CodeProbes.recordHit("replication.removal_for_space_proposed");
+                List<Integer> isr = new ArrayList<>(replica.getInfo().isr());
+                isr.remove(Integer.valueOf(member.brokerId));
+                proposeIsr(isr, List.of());
+            }
+        }
+    }
+
+    private boolean isExcludedForSpace(ReplicaProgress follower) {
+        return !follower.hasAppendSpace
+                && hasEnoughMembers(member -> member.hasAppendSpace
+                        && isWritable(member)
+                        && !isLagging(member)
+                        && !hasDegradedDirectory(member));
     }
 
     /** Returns whether enough followers have healthy disks to commit while the leader stores nothing. */
@@ -54,7 +91,11 @@ final class IsrPolicy {
         PartitionInfo info = replica.getInfo();
         int followerCount = 0;
         for (ReplicaProgress member : replicaSet.getReplicas()) {
-            if (member.inIsr && !isSelf(member) && isAvailable(member, info) && !hasDegradedDirectory(member)) {
+            if (member.inIsr
+                    && !isSelf(member)
+                    && isAvailable(member)
+                    && isWritable(member)
+                    && !hasDegradedDirectory(member)) {
                 followerCount++;
             }
         }
@@ -288,6 +329,7 @@ final class IsrPolicy {
         BrokerInfo broker = shard.findBroker(follower.brokerId);
         return broker != null
                 && broker.epoch() == subscription.brokerEpoch()
+                && !isExcludedForSpace(follower)
                 && replica.getInfo().canAdmit(broker, subscription.directoryId(), retainedIds, shard::findBroker)
                 && (isAdmissionDue(follower, broker, subscription) || hasMemberToRemove() || !hasEnoughReplicas());
     }
@@ -334,11 +376,18 @@ final class IsrPolicy {
                 && (member.streamLost || member.lag.getStatus() != LagDetector.Status.IN_SYNC);
     }
 
-    private boolean isAvailable(ReplicaProgress member, PartitionInfo info) {
+    private boolean isAvailable(ReplicaProgress member) {
         BrokerInfo broker = shard.findBroker(member.brokerId);
         return broker != null
-                && broker.isWritable(info.getDirectoryId(member.brokerId))
+                && !broker.fenced()
+                && broker.getDirectoryHealth(replica.getInfo().getDirectoryId(member.brokerId))
+                        != DirectoryHealth.FAILED
                 && member.lag.getStatus() != LagDetector.Status.UNAVAILABLE;
+    }
+
+    private boolean isWritable(ReplicaProgress member) {
+        BrokerInfo broker = shard.findBroker(member.brokerId);
+        return broker != null && broker.isWritable(replica.getInfo().getDirectoryId(member.brokerId));
     }
 
     private boolean isSelf(ReplicaProgress member) {

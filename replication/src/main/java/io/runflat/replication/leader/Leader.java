@@ -55,7 +55,9 @@ public final class Leader implements OutboundStream.Listener {
     private long drainOffset;
 
     private boolean epochMarkerCommitted;
-    private boolean enoughReplicas;
+    private boolean enoughMembers;
+    private boolean enoughWritableMembers;
+    private boolean followersHaveSpace;
 
     /** Whether a proposal that can still commit elects the handover target. */
     private boolean handoverProposed;
@@ -167,8 +169,38 @@ public final class Leader implements OutboundStream.Listener {
         return startTimeMs;
     }
 
+    /** Returns whether enough ISR members are up. Full ones count, since they store the end of a transaction. */
+    public boolean canCommit() {
+        return enoughMembers && !shard.isIsolated();
+    }
+
+    /** Returns whether enough ISR members are up and not full. New records are rejected at once otherwise. */
     public boolean hasEnoughReplicas() {
-        return enoughReplicas && !shard.isIsolated();
+        return canCommit() && (replica.getSpace().usesReserve() ? hasAppendSpace() : enoughWritableMembers);
+    }
+
+    /**
+     * Returns whether this replica and enough other ISR members have {@link io.runflat.replication.state.AppendSpace}.
+     */
+    public boolean hasAppendSpace() {
+        return followersHaveSpace && replica.getSpace().isAvailable();
+    }
+
+    /** Returns whether a running follower has reported that it has no space. */
+    public boolean hasFollowerWithoutSpace() {
+        return replicaSet.getReplicas().stream()
+                .anyMatch(follower -> !follower.hasAppendSpace && !shard.isFenced(follower.brokerId));
+    }
+
+    private void countMembers() {
+        enoughMembers = rackMonitor.checkRacks() && isrPolicy.canCommit();
+        enoughWritableMembers = isrPolicy.hasEnoughReplicas();
+        followersHaveSpace = isrPolicy.haveFollowersSpace();
+    }
+
+    @Override
+    public void onSpaceChanged() {
+        onBrokersChanged();
     }
 
     /** Appends a batch that was admitted, and returns its base offset. */
@@ -371,7 +403,7 @@ public final class Leader implements OutboundStream.Listener {
 
     /** A broker was fenced, restarted or changed its health. */
     public void onBrokersChanged() {
-        enoughReplicas = rackMonitor.checkRacks() && isrPolicy.hasEnoughReplicas();
+        countMembers();
         tickTask.activate();
     }
 
@@ -459,8 +491,8 @@ public final class Leader implements OutboundStream.Listener {
         }
         long nowMs = shard.getTimeMs();
         boolean followersBusy = streams.checkFollowers(nowMs, proposer.isWaiting());
-        enoughReplicas = rackMonitor.checkRacks() && isrPolicy.hasEnoughReplicas();
-        if (!hasEnoughReplicas() && !pendingAppends.isEmpty()) {
+        countMembers();
+        if (!canCommit() && !pendingAppends.isEmpty()) {
             CodeProbes.recordHit("replication.not_enough_replicas_after_append");
             pendingAppends.failAll(
                     isConfirmed()
@@ -472,6 +504,7 @@ public final class Leader implements OutboundStream.Listener {
 
         PartitionInfo info = replica.getInfo();
         isrPolicy.proposeRemovals();
+        isrPolicy.proposeRemovalForSpace();
         boolean isBypassing = bypassPolicy.updateState();
         handover.updateState(!pendingAppends.isEmpty());
         proposeHandover();

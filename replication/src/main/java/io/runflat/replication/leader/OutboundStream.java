@@ -30,6 +30,8 @@ final class OutboundStream implements ReplicationSender.Stream {
 
         void onLogStartDurable(ReplicaProgress follower, long startOffset);
 
+        void onSpaceChanged();
+
         void onStreamLost();
 
         void onConfirmationRequest();
@@ -149,6 +151,14 @@ final class OutboundStream implements ReplicationSender.Stream {
     @Override
     public void onLogStartDurable(long startOffset) {
         listener.onLogStartDurable(follower, startOffset);
+    }
+
+    @Override
+    public void onAppendSpace(boolean hasSpace) {
+        if (follower.hasAppendSpace != hasSpace) {
+            follower.hasAppendSpace = hasSpace;
+            listener.onSpaceChanged();
+        }
     }
 
     @Override

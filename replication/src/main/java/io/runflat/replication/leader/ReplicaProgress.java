@@ -33,6 +33,11 @@ final class ReplicaProgress {
      */
     boolean complete;
 
+    /**
+     * The follower's last report of its {@link io.runflat.replication.state.AppendSpace}. Always true for the leader.
+     */
+    boolean hasAppendSpace = true;
+
     int reportedPartitionEpoch = NOT_REPORTED;
 
     /** The latest subscription, which identifies the incarnation and directory behind the offsets. */
@@ -96,6 +101,7 @@ final class ReplicaProgress {
     void restartFrom(Subscription newSubscription, long newAdmissionOffset) {
         if (subscription != null && subscription.brokerEpoch() != newSubscription.brokerEpoch()) {
             catchUpStartMs = NOT_CATCHING_UP;
+            hasAppendSpace = true;
         }
         subscription = newSubscription;
         admissionOffset = newAdmissionOffset;

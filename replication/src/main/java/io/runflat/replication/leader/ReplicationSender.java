@@ -57,6 +57,8 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
 
         void onLogStartDurable(long startOffset);
 
+        void onAppendSpace(boolean hasSpace);
+
         /** The requests of one message have the same {@code receiveNanos}, so one round trip confirms them all. */
         void onConfirmationRequest(long receiveNanos);
 
@@ -367,6 +369,14 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
         Stream stream = streams.get(streamId);
         if (stream != null) {
             stream.onLogStartDurable(startOffset);
+        }
+    }
+
+    @Override
+    public void onAppendSpace(long streamId, boolean hasSpace) {
+        Stream stream = streams.get(streamId);
+        if (stream != null) {
+            stream.onAppendSpace(hasSpace);
         }
     }
 

@@ -25,6 +25,7 @@ final class TailJoinPolicy {
         }
         PartitionLog log = replica.getLog();
         return hasTimedOut(replica.getShard(), follower)
+                || !follower.hasAppendSpace
                 || !replica.getInfo().shouldBackfill(follower.brokerId)
                 || requiresSkip(replica, follower, nextOffset)
                 || log.getRanges().estimateBytes(nextOffset, log.getCommittedOffset())

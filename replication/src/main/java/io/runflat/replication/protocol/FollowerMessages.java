@@ -23,6 +23,8 @@ public final class FollowerMessages {
     private static final byte INCOMPLETE_REPORT = 5;
 
     private static final byte CONFIRMATION_REQUEST = 6;
+    private static final byte APPEND_SPACE = 7;
+    private static final byte NO_APPEND_SPACE = 8;
 
     public interface Handler {
         /** {@code echoedTimeNanos} is the send time of the oldest leader message that was not answered before. */
@@ -37,6 +39,9 @@ public final class FollowerMessages {
         void onReport(long streamId, int partitionEpoch, long receivedOffset, long durableOffset, boolean complete);
 
         void onLogStartDurable(long streamId, long startOffset);
+
+        /** Since version 5. Precedes the first report of a stream, and each one with another {@code hasSpace}. */
+        void onAppendSpace(long streamId, boolean hasSpace);
 
         void onUnsubscribe(long streamId);
 
@@ -80,6 +85,10 @@ public final class FollowerMessages {
         Fields.writeEntryHeader(message, LOG_START_DURABLE, streamId).writeLong(startOffset);
     }
 
+    public static void writeAppendSpace(ByteBuf message, long streamId, boolean hasSpace) {
+        Fields.writeEntryHeader(message, hasSpace ? APPEND_SPACE : NO_APPEND_SPACE, streamId);
+    }
+
     public static void writeUnsubscribe(ByteBuf message, long streamId) {
         Fields.writeEntryHeader(message, UNSUBSCRIBE, streamId);
     }
@@ -102,6 +111,7 @@ public final class FollowerMessages {
                 }
                 case SUBSCRIBE -> handler.onSubscribe(readSubscription(message, streamId));
                 case LOG_START_DURABLE -> handler.onLogStartDurable(streamId, Fields.readLong(message));
+                case APPEND_SPACE, NO_APPEND_SPACE -> handler.onAppendSpace(streamId, type == APPEND_SPACE);
                 case UNSUBSCRIBE -> handler.onUnsubscribe(streamId);
                 case CONFIRMATION_REQUEST -> handler.onConfirmationRequest(streamId);
                 default -> throw new MalformedDataException("Unknown follower entry type " + type);

@@ -2,6 +2,7 @@ package io.runflat.replication.remote;
 
 import io.runflat.common.ClusterTime;
 import io.runflat.common.CodeProbes;
+import io.runflat.replication.leader.Leader;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.OffsetRange;
@@ -24,6 +25,7 @@ final class LogUploader {
     private static final long NOT_WAITING = Long.MAX_VALUE;
 
     private final ReplicaState replica;
+    private final Leader leader;
     private final ShardContext shard;
     private final PartitionLog log;
     private final RemoteRanges remoteRanges;
@@ -45,7 +47,8 @@ final class LogUploader {
     private long backlogBytes;
     private boolean stopped;
 
-    LogUploader(ReplicaState replica, RemoteLog remoteLog) {
+    LogUploader(ReplicaState replica, Leader leader, RemoteLog remoteLog) {
+        this.leader = leader;
         this.replica = replica;
         this.shard = replica.getShard();
         this.log = replica.getLog();
@@ -136,6 +139,7 @@ final class LogUploader {
                                 MAX_DELAY_MS,
                                 TieredSegments.getMaxAgeMs(replica.getTopic().config()))
                 || !replica.getDirectory().hasSpareSpace()
+                || leader.hasFollowerWithoutSpace()
                 || replica.hasBrokerWithFullDirectory();
     }
 

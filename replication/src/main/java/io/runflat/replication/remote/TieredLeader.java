@@ -15,7 +15,7 @@ public final class TieredLeader {
 
     public TieredLeader(ReplicaState replica, Leader leader, RemoteLog remoteLog) {
         this.remoteRanges = replica.getLog().getRanges().getRemote();
-        this.uploader = new LogUploader(replica, remoteLog);
+        this.uploader = new LogUploader(replica, leader, remoteLog);
         this.retention = new RemoteRetention(replica, remoteLog);
         this.collector = new ObjectCollector(replica, leader, remoteLog);
         this.audit = new ObjectAudit(replica, remoteLog);

@@ -7,8 +7,8 @@ import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.PartitionLog;
 
 /**
- * Asks the leader for its log start and remote head while a follower's directory is full, because such a follower may
- * have no stream.
+ * Asks the leader for its log start and remote head while a follower has no space, because such a follower may have no
+ * stream.
  */
 final class LogStartPoll {
 

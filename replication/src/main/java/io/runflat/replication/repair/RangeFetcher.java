@@ -1,7 +1,6 @@
 package io.runflat.replication.repair;
 
 import io.runflat.common.CodeProbes;
-import io.runflat.common.DirectoryHealth;
 import io.runflat.replication.state.ReplicaState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -86,9 +85,11 @@ public final class RangeFetcher {
         }
     }
 
-    /** Called every {@link #LOG_START_POLL_INTERVAL_MS} while a directory is full; see {@link LogStartPoll}. */
+    /**
+     * Called every {@link #LOG_START_POLL_INTERVAL_MS} while a directory has no spare space; see {@link LogStartPoll}.
+     */
     public void pollLogStart() {
-        if (replica.getDirectory().getHealth() == DirectoryHealth.FULL) {
+        if (replica.getSpace().needsPolling()) {
             if (logStartPoll == null) {
                 logStartPoll = new LogStartPoll(
                         replica,

@@ -1,6 +1,5 @@
 package io.runflat.replication.shard;
 
-import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
@@ -155,7 +154,7 @@ final class ReplicaShard implements Shard, LoadReporter.Source {
                         BackfillTracker.SAMPLE_INTERVAL_MS,
                         () -> tracker.recordSample(index, repairs.sampleRemainingBackfillBytes()));
         getLoop().schedulePeriodic(RangeFetcher.LOG_START_POLL_INTERVAL_MS, () -> {
-            if (logs.hasDirectoryWithHealth(DirectoryHealth.FULL)) {
+            if (logs.hasDirectoryWithoutSpareSpace()) {
                 replicas.values().forEach(Replica::pollLogStart);
             }
         });

@@ -103,6 +103,11 @@ final class ShardLogs {
         return directories.stream().anyMatch(directory -> directory.getHealth() == health);
     }
 
+    boolean hasDirectoryWithoutSpareSpace() {
+        return hasDirectoryWithHealth(DirectoryHealth.FULL)
+                || !directories.stream().allMatch(DataDirectory::hasSpareSpace);
+    }
+
     List<Integer> listKnownBrokerIds() {
         return directories.stream()
                 .flatMap(directory -> directory.getKnownBrokerIds().stream())

@@ -9,7 +9,6 @@ import io.runflat.metadata.ReplicaCondition;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.storage.AbsentRange;
 import io.runflat.storage.DataDirectory;
-import io.runflat.storage.HeldRange;
 import io.runflat.storage.LogStore;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RemoteHead;
@@ -33,6 +32,7 @@ public final class ReplicaState {
     private final PartitionLog log;
     private final UnsequencedProducers unsequencedProducers = new UnsequencedProducers();
     private final StaleReaders staleReaders;
+    private final AppendSpace space;
     private final ShardTopics.Entry topicEntry;
     private PartitionInfo info;
     private boolean wasInIsr;
@@ -60,6 +60,7 @@ public final class ReplicaState {
         this.topicEntry = shard.getTopics().getEntry(topic);
         this.info = topic.partitions().get(log.getPartitionId().index());
         this.staleReaders = new StaleReaders(shard, info);
+        this.space = new AppendSpace(this);
         this.wasInIsr = info.isr().contains(shard.getBrokerId());
     }
 
@@ -130,7 +131,10 @@ public final class ReplicaState {
         return shard.findRemoteStore() != null && log.getRanges().getRemote().adoptHead(head);
     }
 
-    /** Returns the end of the leader's remote head that a full follower has polled since its subscription, or 0. */
+    /**
+     * Returns the end of the leader's remote head that a follower without space has polled since its subscription, or
+     * 0.
+     */
     public long getPolledHeadOffset() {
         return polledHeadOffset;
     }
@@ -139,24 +143,8 @@ public final class ReplicaState {
         polledHeadOffset = endOffset;
     }
 
-    /**
-     * Tiered topics leave the last free space to the offsets topic: without spare space, a log takes writes only once
-     * it has evicted what it can upload. That also paces the producers that have waited for the end of an outage.
-     */
-    public boolean isOutOfTieredSpace() {
-        RemoteLogStore remoteStore = findRemoteStore();
-        if (remoteStore == null || directory.hasSpareSpace()) {
-            return false;
-        }
-        long stableOffset = log.getTransactionHistory().getLastStableOffset(log.getCommittedOffset());
-        RemoteHead head = log.getRemoteHead();
-        return !remoteStore.isAvailable()
-                || log.getRanges().listHeldRanges().stream()
-                        .map(HeldRange::range)
-                        .anyMatch(range -> range.endOffset() <= stableOffset
-                                && (head == null
-                                        || range.endOffset() > head.getEndOffset()
-                                        || head.coversRange(range.startOffset(), range.endOffset())));
+    public AppendSpace getSpace() {
+        return space;
     }
 
     public UnsequencedProducers getUnsequencedProducers() {

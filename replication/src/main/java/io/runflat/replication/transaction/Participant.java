@@ -69,7 +69,7 @@ public final class Participant {
     }
 
     public void applyDecision(ApplyDecision decision, Consumer<TransactionResponse> callback) {
-        if (!leader.hasEnoughReplicas() || !canApply(decision)) {
+        if (!leader.canCommit() || !canApply(decision)) {
             callback.accept(TransactionResponse.RETRY);
             return;
         }
@@ -84,6 +84,10 @@ public final class Participant {
             // The control batch would also end the older transaction.
             CodeProbes.recordHit("replication.decision_waits_for_orphan");
             queryTransaction(decision.producerId());
+            callback.accept(TransactionResponse.RETRY);
+            return;
+        } else if ((producer == null || !producer.isOpen()) && !leader.hasEnoughReplicas()) {
+            // It would free no space, and transactions without records could exhaust the reserve of full directories.
             callback.accept(TransactionResponse.RETRY);
             return;
         } else {
@@ -168,7 +172,7 @@ public final class Participant {
     /** The decision may have been delivered since the query, and the producer's next transaction may be open. */
     private void abortOrphan(TransactionalProducer queried) {
         TransactionalProducer producer = findProducer(queried.producerId());
-        if (!leader.hasEnoughReplicas()) {
+        if (!leader.canCommit()) {
             // The next periodic query repeats this one.
             return;
         }
@@ -188,8 +192,8 @@ public final class Participant {
 
     /**
      * Returns the batch's end offset. The log end is no substitute, since a log that a shutdown or a disk failure has
-     * closed ignores the batch. It needs no admission: it is small, and a full memory would otherwise stop the last
-     * stable offset.
+     * closed ignores the batch. It needs no admission: it is small, and a full memory or directory would otherwise stop
+     * the last stable offset.
      */
     private long appendControlBatch(long producerId, short producerEpoch, boolean isCommit, long number) {
         TransactionalProducer producer = findProducer(producerId);

@@ -46,6 +46,8 @@ final class RecoveredDirectory implements DataDirectory {
     /** The share of the scrub interval after which the WAL is verified. The rest is the time for that. */
     private static final double WAL_SCRUB_START_SHARE = 0.9;
 
+    private static final int BACKLOG_LIMIT_DIVISOR = 8;
+
     private final DirectoryServices services;
     private final DirectoryContext context;
     private final List<ShardLogStore> stores;
@@ -65,6 +67,9 @@ final class RecoveredDirectory implements DataDirectory {
     private volatile Identity identity;
     private volatile List<Integer> knownBrokerIds;
     private volatile boolean started;
+
+    /** The free space beyond the reserve at the last check, without the hysteresis. */
+    private volatile long headroomBytes;
 
     private @Nullable CompletableFuture<Void> closed;
     private long lastRewriteMs;
@@ -379,6 +384,7 @@ final class RecoveredDirectory implements DataDirectory {
                 + checkpointer.getLastSizeBytes()
                 + services.segmentFiles().getSharedFiles().getCopyReserveBytes();
         long usableBytes = context.fileSystem().getUsableBytes(context.path());
+        headroomBytes = usableBytes - requiredBytes + hysteresisBytes;
         context.status().recordSpaceCheck(usableBytes < requiredBytes);
         context.status().recordUsage(usableBytes, context.fileSystem().getTotalBytes(context.path()));
         context.status().setSpareBytes(usableBytes - requiredBytes - reserveBytes);
@@ -392,6 +398,17 @@ final class RecoveredDirectory implements DataDirectory {
     @Override
     public long getSpareBytes() {
         return context.status().getSpareBytes();
+    }
+
+    @Override
+    public long getBacklogLimitBytes() {
+        return Math.max(0, headroomBytes) / BACKLOG_LIMIT_DIVISOR;
+    }
+
+    @Override
+    public boolean hasMostOfReserve() {
+        return headroomBytes >= -context.config().segments().reservedDiskBytes() / 4
+                && !context.status().hasRecentDiskFullError();
     }
 
     @Override
