@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  * The broker's consumer groups. Thread-safe.
  *
  * <p>Each callback runs exactly once, on a shard's event loop and never inline, except in {@link #findCoordinators}.
- * Requests for one group from one thread take effect in call order.
+ * Requests for one group from one connection take effect in call order, unless one waits for a loading coordinator.
  */
 public final class GroupCoordinators {
     private final Shards shards;
@@ -92,7 +92,11 @@ public final class GroupCoordinators {
             EventLoop assignorLoop,
             RandomGenerator random) {
         GroupCoordinators result = new GroupCoordinators(
-                brokerId, config, shards, transport, new OffsetsTopic(config, topicDefaults, shards, controller));
+                brokerId,
+                config,
+                shards,
+                transport,
+                new OffsetsTopic(brokerId, config, topicDefaults, shards, controller));
         GroupEnvironment environment = new GroupEnvironment(
                 config,
                 result.memory,
@@ -127,50 +131,76 @@ public final class GroupCoordinators {
         offsetsTopic.findCoordinators(groupIds, callback);
     }
 
-    /** Completes when the join phase ends, which may take the group's rebalance timeout. */
-    public void joinGroup(JoinRequest request, Consumer<JoinResult> callback) {
-        submitSessionRequest(
-                request.groupId(),
-                request.member(),
-                (leader, reply) -> leader.groups().joinGroup(request, reply),
-                error -> JoinResult.createFailure(error, request.member().memberId()),
-                callback);
-    }
-
-    /** Completes once the leader's assignment is committed. */
-    public void syncGroup(SyncRequest request, Consumer<SyncResult> callback) {
-        submitSessionRequest(
-                request.groupId(),
-                request.member(),
-                (leader, reply) -> leader.groups().syncGroup(request, reply),
-                SyncResult::createFailure,
-                callback);
-    }
-
     /**
-     * Runs {@code callback} once the caller's earlier requests for the group have taken effect, even if they still
-     * wait.
+     * Completes when the join phase ends, which may take the group's rebalance timeout.
+     *
+     * @param onApplied runs once the request has taken effect, even if it still waits, and not after a rejection
      */
-    public void runAfterRequests(String groupId, Runnable callback) {
-        router.routeRequest(groupId, _ -> callback.run(), _ -> callback.run());
+    public void joinGroup(
+            JoinRequest request, RequestOrigin origin, Runnable onApplied, Consumer<JoinResult> callback) {
+        Function<CoordinatorError, JoinResult> createFailure =
+                createJoinFailure(request.member().memberId());
+        submitMemberWrite(
+                Write.createMemberChange(
+                        request.groupId(),
+                        MemberResources.createJoin(request),
+                        origin,
+                        /* requiresOpenConnection= */ true),
+                /* waitsForLoad= */ false,
+                createSessionRequest(request.groupId(), request.member(), createFailure, (groups, reply) -> {
+                    groups.joinGroup(request, reply);
+                    onApplied.run();
+                }),
+                createFailure,
+                callback);
     }
 
+    /** Completes once the leader's assignment is committed. See {@link #joinGroup} for {@code onApplied}. */
+    public void syncGroup(SyncRequest request, Runnable onApplied, Consumer<SyncResult> callback) {
+        long arrivalNanos = router.getNowNanos();
+        BiConsumer<GroupLeadership, Consumer<SyncResult>> sync = createSessionRequest(
+                request.groupId(), request.member(), SyncResult::createFailure, (groups, reply) -> {
+                    groups.syncGroup(request, reply);
+                    onApplied.run();
+                });
+        routeMemberRequest(
+                request.groupId(),
+                /* waitsForLoad= */ false,
+                coordinator -> coordinator.respondToRequest(arrivalNanos, sync, SyncResult::createFailure, callback),
+                error -> callback.accept(SyncResult.createFailure(error)));
+    }
+
+    /** Waits briefly for a coordinator that is loading, because clients do not retry that error here. */
     public void sendHeartbeat(
             String groupId, MemberIdentity member, int generation, Consumer<CoordinatorError> callback) {
-        submitSessionRequest(
+        long arrivalNanos = router.getNowNanos();
+        BiConsumer<GroupLeadership, Consumer<CoordinatorError>> heartbeat = createSessionRequest(
                 groupId,
                 member,
-                (leader, reply) -> reply.accept(leader.groups().processHeartbeat(groupId, member, generation)),
                 Function.identity(),
+                (groups, reply) -> reply.accept(groups.processHeartbeat(groupId, member, generation)));
+        routeMemberRequest(
+                groupId,
+                /* waitsForLoad= */ true,
+                coordinator -> coordinator.respondToRequest(arrivalNanos, heartbeat, Function.identity(), callback),
                 callback);
     }
 
-    /** Completes once the member's state is committed. */
-    public void sendConsumerHeartbeat(ConsumerHeartbeat request, Consumer<ConsumerHeartbeat.Result> callback) {
-        submitSessionRequest(
-                request.groupId(),
-                request.member(),
-                (leader, reply) -> leader.groups().processConsumerHeartbeat(request, reply),
+    /** Completes once the member's state is committed. A leave waits like {@link #leaveGroup}. */
+    public void sendConsumerHeartbeat(
+            ConsumerHeartbeat request, RequestOrigin origin, Consumer<ConsumerHeartbeat.Result> callback) {
+        submitMemberWrite(
+                Write.createMemberChange(
+                        request.groupId(),
+                        MemberResources.createHeartbeat(request),
+                        origin,
+                        /* requiresOpenConnection= */ request.epoch() == ConsumerHeartbeat.JOIN_EPOCH),
+                /* waitsForLoad= */ request.epoch() < 0,
+                createSessionRequest(
+                        request.groupId(),
+                        request.member(),
+                        ConsumerHeartbeat.Result::createFailure,
+                        (groups, reply) -> groups.processConsumerHeartbeat(request, reply)),
                 ConsumerHeartbeat.Result::createFailure,
                 callback);
     }
@@ -183,10 +213,19 @@ public final class GroupCoordinators {
                 callback);
     }
 
+    /** Waits briefly for a coordinator that is loading, because clients do not repeat a leave. */
     public void leaveGroup(
-            String groupId, List<MemberIdentity> members, Consumer<ItemErrors<MemberIdentity>> callback) {
-        submitMemberRequest(
-                groupId,
+            String groupId,
+            List<MemberIdentity> members,
+            RequestOrigin origin,
+            Consumer<ItemErrors<MemberIdentity>> callback) {
+        submitMemberWrite(
+                Write.createMemberChange(
+                        groupId,
+                        MemberResources.createLeave(groupId, members),
+                        origin,
+                        /* requiresOpenConnection= */ false),
+                /* waitsForLoad= */ true,
                 (leader, reply) -> reply.accept(leader.groups().leaveGroup(groupId, members)),
                 ItemErrors::createUniform,
                 callback);
@@ -329,36 +368,49 @@ public final class GroupCoordinators {
                 callback);
     }
 
+    /** A held join must not retain its request, whose heap is no longer charged. */
+    private static Function<CoordinatorError, JoinResult> createJoinFailure(String memberId) {
+        return error -> JoinResult.createFailure(error, memberId);
+    }
+
     /** The empty group ID may hold offsets, which old clients commit by default, but no members. */
-    private <T> void submitMemberRequest(
+    private void routeMemberRequest(
             String groupId,
-            BiConsumer<GroupLeadership, Consumer<T>> request,
-            Function<CoordinatorError, T> createFailure,
-            Consumer<T> callback) {
+            boolean waitsForLoad,
+            Consumer<GroupCoordinator> request,
+            Consumer<CoordinatorError> onRejected) {
         if (groupId.isEmpty()) {
-            router.rejectRequest(
-                    CoordinatorError.INVALID_GROUP_ID, error -> callback.accept(createFailure.apply(error)));
+            router.rejectRequest(CoordinatorError.INVALID_GROUP_ID, onRejected);
         } else {
-            submitRequest(groupId, request, createFailure, callback);
+            router.routeRequest(
+                    groupId,
+                    waitsForLoad ? coordinator -> coordinator.runAfterLoad(() -> request.accept(coordinator)) : request,
+                    onRejected);
         }
     }
 
-    /** For a request that renews the session of {@code member}. */
-    private <T> void submitSessionRequest(
-            String groupId,
-            MemberIdentity member,
+    private <T> void submitMemberWrite(
+            Write write,
+            boolean waitsForLoad,
             BiConsumer<GroupLeadership, Consumer<T>> request,
             Function<CoordinatorError, T> createFailure,
             Consumer<T> callback) {
-        submitMemberRequest(
-                groupId,
-                (leader, reply) -> request.accept(
-                        leader,
-                        leader.groups()
-                                .getSilenceTracker()
-                                .recordRequest(groupId, member.memberId(), createFailure, reply)),
-                createFailure,
-                callback);
+        routeMemberRequest(
+                write.groupId(),
+                waitsForLoad,
+                coordinator -> coordinator.respondToWrite(write, request, createFailure, callback),
+                error -> callback.accept(createFailure.apply(error)));
+    }
+
+    /** Returns {@code request} as one that ends the silence of {@code member}. */
+    private static <T> BiConsumer<GroupLeadership, Consumer<T>> createSessionRequest(
+            String groupId,
+            MemberIdentity member,
+            Function<CoordinatorError, T> createFailure,
+            BiConsumer<LiveGroups, Consumer<T>> request) {
+        return (leader, reply) -> request.accept(
+                leader.groups(),
+                leader.groups().getSilenceTracker().recordRequest(groupId, member.memberId(), createFailure, reply));
     }
 
     private <T> void submitRequest(

@@ -11,6 +11,7 @@ import io.runflat.coordinator.CoordinatorError;
 import io.runflat.coordinator.Entry.Change;
 import io.runflat.coordinator.LogReplayer;
 import io.runflat.groups.log.GroupStore;
+import io.runflat.groups.log.HeapEstimates;
 import io.runflat.groups.log.LogEntry;
 import io.runflat.groups.log.LogEntry.GroupChange;
 import io.runflat.groups.log.LogEntry.Membership;
@@ -28,7 +29,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a commit or deletion of offsets that its client has abandoned from overwriting a later one, by the rule of
+ * Keeps a change of offsets or of a member that its client has abandoned from overwriting a later one, by the rule of
  * {@link ChangeHistory}. Owned by the shard's event loop.
  */
 final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
@@ -40,9 +41,12 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
     /** Below the estimated heap of a stored offset, so that the history has capacity for all of them. */
     private static final int STORE_BYTES_PER_RESOURCE = 192;
 
+    /** For members that the store lacks. */
+    private static final int MIN_MEMBER_HISTORY_CAPACITY = 1_024;
+
     /** What a write requires of its client's connection. */
     enum ConnectionRule {
-        /** For a plain commit: a consumer may exit without waiting for its last one. */
+        /** For a plain commit or a leave: a consumer may exit without waiting for its last request. */
         NONE,
         OPEN,
 
@@ -53,15 +57,27 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
         CURRENT
     }
 
-    record Write(String groupId, ResourceAccess access, RequestOrigin origin, int generation, ConnectionRule rule) {
+    record Write(
+            String groupId,
+            ResourceAccess access,
+            RequestOrigin origin,
+            int generation,
+            ConnectionRule rule,
+            boolean changesMembers) {
         static Write createCommit(CommitRequest request, RequestOrigin origin, ConnectionRule rule) {
             ResourceAccess access = OffsetResources.createCommit(
                     request.groupId(), request.offsets().keySet());
-            return new Write(request.groupId(), access, origin, request.generation(), rule);
+            return new Write(request.groupId(), access, origin, request.generation(), rule, false);
         }
 
         static Write createDeletion(String groupId, ResourceAccess access, RequestOrigin origin) {
-            return new Write(groupId, access, origin, /* generation= */ -1, ConnectionRule.OPEN);
+            return new Write(groupId, access, origin, /* generation= */ -1, ConnectionRule.OPEN, false);
+        }
+
+        static Write createMemberChange(
+                String groupId, ResourceAccess access, RequestOrigin origin, boolean requiresOpenConnection) {
+            ConnectionRule rule = requiresOpenConnection ? ConnectionRule.OPEN : ConnectionRule.NONE;
+            return new Write(groupId, access, origin, /* generation= */ -1, rule, true);
         }
     }
 
@@ -85,6 +101,9 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
     private final Supplier<CoordinatorError> checkCoordinator;
     private final long maxHoldNanos;
     private final ChangeHistory history = new ChangeHistory();
+
+    /** Separate, so that heartbeats evict no offset. */
+    private final ChangeHistory memberHistory = new ChangeHistory();
 
     /** By connection ID: a held write, and the writes behind it. */
     private final Map<Long, Queue<QueuedWrite>> queues = new HashMap<>();
@@ -156,10 +175,18 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
         if (changesOffsets && change.leaderEpoch() != lastWriteEpoch) {
             history.recordChangeOfAllResources(AdminChange.UNKNOWN_CONNECTION_ID, getNowNanos());
         }
+        boolean changesMembers = switch (change.change()) {
+            case Membership _, LogEntry.StaticMemberBinding _, LogEntry.ConsumerUpdate _ -> true;
+            default -> false;
+        };
+        if (changesMembers && change.leaderEpoch() != lastWriteEpoch) {
+            memberHistory.recordChangeOfAllResources(AdminChange.UNKNOWN_CONNECTION_ID, getNowNanos());
+        }
     }
 
     @Override
     public void onSnapshotLoaded() {
+        memberHistory.recordChangeOfAllResources(AdminChange.UNKNOWN_CONNECTION_ID, getNowNanos());
         history.recordChangeOfAllResources(AdminChange.UNKNOWN_CONNECTION_ID, getNowNanos());
     }
 
@@ -186,15 +213,29 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
             }
             releaseWrite(queued);
             if (decision == Decision.APPLY) {
-                runningWrite = queued.write;
-                queued.onAdmitted.run();
-                runningWrite = null;
+                applyWrite(queued);
             } else {
                 queued.onRejected.accept(error == CoordinatorError.NONE ? queued.rejection : error);
             }
             queue.remove();
         }
         queues.remove(connectionId);
+    }
+
+    /** A member's change counts at once, because the live group is ahead of the log. */
+    private void applyWrite(QueuedWrite queued) {
+        Write write = queued.write;
+        if (write.changesMembers()) {
+            memberHistory.recordChange(
+                    write.access().changedIds(),
+                    write.origin().connectionId(),
+                    write.origin().arrival().latestNanos(),
+                    MIN_MEMBER_HISTORY_CAPACITY + 2 * replayer.getStore().getHeapBytes() / HeapEstimates.MEMBER_BYTES);
+        } else {
+            runningWrite = write;
+        }
+        queued.onAdmitted.run();
+        runningWrite = null;
     }
 
     private Decision decideWrite(QueuedWrite queued) {
@@ -211,13 +252,19 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
                     .raiseMinSendTime(history.getChangeTimeNanos(
                             OffsetResources.getMemberEpochId(write.groupId(), write.generation())));
         }
+        if (write.changesMembers() && write.access().checkedIds().size() == 1) {
+            // TCP orders this request after the connection's previous one, which has passed all earlier changes.
+            origin = origin.raiseMinSendTime(memberHistory.getOwnChangeTimeNanos(
+                    write.access().checkedIds().iterator().next(), origin.connectionId()));
+        }
         if (write.rule() == ConnectionRule.CURRENT
                 && history.mayBeOvertaken(origin, write.access().checkedIds())) {
             CodeProbes.recordHit("groups.transaction_ambiguous_offsets_rejected");
             queued.rejection = CoordinatorError.NETWORK_EXCEPTION;
             return Decision.REJECT;
         }
-        Decision decision = history.decideRequest(origin, write.access().checkedIds(), nowNanos);
+        Decision decision = (write.changesMembers() ? memberHistory : history)
+                .decideRequest(origin, write.access().checkedIds(), nowNanos);
         if (decision == Decision.AWAIT_CONFIRMATION
                 && queued.isHeld
                 && nowNanos - queued.holdStartNanos > maxHoldNanos) {

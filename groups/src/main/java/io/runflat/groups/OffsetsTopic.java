@@ -14,12 +14,18 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.TopicSetting;
+import io.runflat.replication.Partition;
+import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +48,7 @@ final class OffsetsTopic {
             TopicSetting.SEGMENT_BYTES.getName(),
             Integer.toString(16 << 20));
 
+    private final int brokerId;
     private final CreateTopicsRequest.Topic topic;
     private final TopicDefaults topicDefaults;
     private final Shards shards;
@@ -54,7 +61,13 @@ final class OffsetsTopic {
     private boolean creationDelayed;
     private String missingReason = CREATION_IN_PROGRESS;
 
-    OffsetsTopic(GroupConfig config, TopicDefaults topicDefaults, Shards shards, ControllerChannel controller) {
+    OffsetsTopic(
+            int brokerId,
+            GroupConfig config,
+            TopicDefaults topicDefaults,
+            Shards shards,
+            ControllerChannel controller) {
+        this.brokerId = brokerId;
         this.topic = new CreateTopicsRequest.Topic(
                 TopicInfo.OFFSETS_TOPIC_NAME,
                 config.offsetsTopicPartitionCount(),
@@ -77,10 +90,13 @@ final class OffsetsTopic {
                         Math.abs(groupId.hashCode() % topic.partitions().size()));
     }
 
-    /** Thread-safe. Answers inline once the topic exists, since that needs only the image. */
+    /** Thread-safe. Answers inline once the topic exists, while a lease shows that the image is current. */
     void findCoordinators(List<String> groupIds, Consumer<List<CoordinatorLookup>> callback) {
-        Runnable lookup = () ->
-                callback.accept(groupIds.stream().map(this::findCoordinator).toList());
+        Runnable lookup = () -> {
+            List<CoordinatorLookup> lookups =
+                    groupIds.stream().map(this::findCoordinator).toList();
+            confirmLookups(shards.hasLease() ? new ArrayDeque<>() : listOwnPartitions(groupIds), lookups, callback);
+        };
         if (shards.getImage().topicsByName().containsKey(topic.name())) {
             lookup.run();
             return;
@@ -94,6 +110,40 @@ final class OffsetsTopic {
             if (waitingLookups.size() == 1) {
                 CreateTopicsRequest request = new CreateTopicsRequest(List.of(topic), topicDefaults, false);
                 controller.send(request, CREATION_TIMEOUT_MS, loop, this::completeCreation);
+            }
+        });
+    }
+
+    private Queue<PartitionId> listOwnPartitions(List<String> groupIds) {
+        ClusterImage image = shards.getImage();
+        return groupIds.stream()
+                .map(groupId -> findPartitionId(image, groupId))
+                .filter(Objects::nonNull)
+                .distinct()
+                .filter(id -> Objects.requireNonNull(image.findPartition(id)).leader() == brokerId)
+                .collect(Collectors.toCollection(ArrayDeque::new));
+    }
+
+    /**
+     * A replaced coordinator that named itself would keep a member from its successor, which then expires it while it
+     * still reads.
+     */
+    private void confirmLookups(
+            Queue<PartitionId> ownPartitions,
+            List<CoordinatorLookup> lookups,
+            Consumer<List<CoordinatorLookup>> callback) {
+        PartitionId partitionId = ownPartitions.poll();
+        if (partitionId == null) {
+            callback.accept(lookups);
+            return;
+        }
+        Shard shard = shards.getShard(partitionId);
+        shard.getLoop().execute(() -> {
+            Partition replica = shard.findPartition(partitionId);
+            if (replica != null && replica.isLeadershipConfirmed()) {
+                confirmLookups(ownPartitions, lookups, callback);
+            } else {
+                callback.accept(Collections.nCopies(lookups.size(), new CoordinatorLookup.Unconfirmed()));
             }
         });
     }

@@ -23,6 +23,7 @@ final class FakeShard implements Shard, Shards {
     private final Supplier<ClusterImage> image;
     final Map<PartitionId, Partition> dataReplicas = new HashMap<>();
     boolean isLeaseRenewed = true;
+    boolean hasLease = true;
 
     FakeShard(EventLoop loop, Partition replica, Supplier<ClusterImage> image) {
         this.loop = loop;
@@ -48,6 +49,11 @@ final class FakeShard implements Shard, Shards {
     @Override
     public ClusterImage getImage() {
         return image.get();
+    }
+
+    @Override
+    public boolean hasLease() {
+        return hasLease;
     }
 
     @Override

@@ -166,6 +166,17 @@ public final class GroupCluster {
         shards.get(brokerId).isLeaseRenewed = false;
     }
 
+    public void expireLease(int brokerId) {
+        shards.get(brokerId).hasLease = false;
+    }
+
+    /** The broker learns of no later election, but its clients still reach it. */
+    public void cutOffBroker(int brokerId) {
+        expireLease(brokerId);
+        freezeImage(brokerId);
+        log.replicas.get(brokerId).frozen = true;
+    }
+
     /** Adds a partition without a leader to the offsets topic. Only listings work afterwards. */
     public void addOfflinePartition() {
         hasOfflinePartition = true;
@@ -285,7 +296,7 @@ public final class GroupCluster {
     }
 
     /** Each broker's monotonic clock has its own origin. */
-    private RequestOrigin createRequestOrigin(int brokerId, long connectionId) {
+    RequestOrigin createRequestOrigin(int brokerId, long connectionId) {
         long nowNanos = processes.get(brokerId).getMonotonicNanos();
         return new RequestOrigin(
                 nowNanos, ArrivalInterval.createExact(nowNanos), 0, nowNanos, connectionId, () -> true, () -> true);

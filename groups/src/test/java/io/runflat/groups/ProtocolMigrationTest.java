@@ -106,6 +106,15 @@ class ProtocolMigrationTest {
         assertThat(classic.sendHeartbeat()).isEqualTo(CoordinatorError.FENCED_INSTANCE_ID);
     }
 
+    /** librdkafka sends such a commit after its own session timeout. */
+    @Test
+    void commitWithAnInstanceIdAndNoMemberIdIsNotFencedInAMixedGroup() {
+        formMixedGroup();
+        classic.memberId = "";
+
+        assertThat(commitOffset(ORDERS_0)).isEqualTo(CoordinatorError.UNKNOWN_MEMBER_ID);
+    }
+
     @Test
     void downgradeKeepsCommitsValidAndElectsALeader() {
         formMixedGroup();
@@ -181,7 +190,7 @@ class ProtocolMigrationTest {
     private byte[] syncMember(byte[] assignment) {
         SyncRequest request = new SyncRequest(
                 GROUP_ID, classic.getIdentity(), classic.generation, null, null, Map.of(classic.memberId, assignment));
-        SyncResult result = cluster.runCall(callback -> cluster.getLeader().syncGroup(request, callback));
+        SyncResult result = cluster.runCall(callback -> cluster.getLeader().syncGroup(request, () -> {}, callback));
         assertThat(result.error()).isEqualTo(NONE);
         return result.assignment();
     }

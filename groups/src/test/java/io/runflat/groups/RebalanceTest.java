@@ -227,7 +227,11 @@ class RebalanceTest {
         completeRebalance(first, second, third);
         MemberIdentity unknown = new MemberIdentity("unknown", null);
         ItemErrors<MemberIdentity> errors = cluster.runCall(callback -> cluster.getLeader()
-                .leaveGroup(GROUP_ID, List.of(first.getIdentity(), unknown, second.getIdentity()), callback));
+                .leaveGroup(
+                        GROUP_ID,
+                        List.of(first.getIdentity(), unknown, second.getIdentity()),
+                        cluster.createOrigin(),
+                        callback));
         assertThat(errors.rejectedItems()).containsOnlyKeys(unknown);
         assertThat(third.joinGroup().generation()).isEqualTo(2);
         assertThat(third.lastJoin.members()).hasSize(1);

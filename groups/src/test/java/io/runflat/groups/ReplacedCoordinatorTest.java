@@ -50,8 +50,8 @@ class ReplacedCoordinatorTest {
         replaceCoordinator();
 
         GroupDescription description = cluster.runCall(callback -> replaced.describeGroup(GROUP_ID, callback));
-        ItemErrors<MemberIdentity> leave =
-                cluster.runCall(callback -> replaced.leaveGroup(GROUP_ID, List.of(member.getIdentity()), callback));
+        ItemErrors<MemberIdentity> leave = cluster.runCall(callback -> replaced.leaveGroup(
+                GROUP_ID, List.of(member.getIdentity()), cluster.createRequestOrigin(0, 1), callback));
 
         assertThat(List.of(description.error(), leave.error()))
                 .containsOnly(CoordinatorError.COORDINATOR_NOT_AVAILABLE);

@@ -3,6 +3,7 @@ package io.runflat.groups;
 import static io.runflat.groups.GroupCluster.GROUP_ID;
 
 import io.runflat.common.PartitionId;
+import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.model.ConsumerHeartbeat;
 import io.runflat.groups.model.ConsumerHeartbeat.Result;
@@ -49,6 +50,10 @@ final class TestConsumer {
 
     /** Does not adopt the result. */
     CompletableFuture<Result> startHeartbeat(int requestEpoch) {
+        return startHeartbeat(requestEpoch, cluster.createOrigin());
+    }
+
+    CompletableFuture<Result> startHeartbeat(int requestEpoch, RequestOrigin origin) {
         ConsumerHeartbeat request = new ConsumerHeartbeat(
                 GROUP_ID,
                 getIdentity(),
@@ -58,7 +63,7 @@ final class TestConsumer {
                 pattern,
                 null,
                 ownedPartitions);
-        return GroupCluster.startCall(callback -> cluster.getLeader().sendConsumerHeartbeat(request, callback));
+        return GroupCluster.startCall(callback -> cluster.getLeader().sendConsumerHeartbeat(request, origin, callback));
     }
 
     Result sendHeartbeat() {

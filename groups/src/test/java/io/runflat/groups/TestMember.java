@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PartitionId;
+import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.model.GroupProtocol;
 import io.runflat.groups.model.ItemErrors;
@@ -77,6 +78,10 @@ final class TestMember {
     }
 
     CompletableFuture<JoinResult> startJoin() {
+        return startJoin(cluster.createOrigin());
+    }
+
+    CompletableFuture<JoinResult> startJoin(RequestOrigin origin) {
         List<GroupProtocol> protocols = protocolNames.stream()
                 .map(name -> new GroupProtocol(name, metadata))
                 .toList();
@@ -84,7 +89,7 @@ final class TestMember {
                 new MemberProfile(clientId, "/10.0.0.1", sessionTimeoutMs, rebalanceTimeoutMs, protocols);
         JoinRequest request = new JoinRequest(
                 GROUP_ID, getIdentity(), protocolType, profile, memberIdRequired, skipAssignmentSupported);
-        return startCall(callback -> cluster.getLeader().joinGroup(request, result -> {
+        return startCall(callback -> cluster.getLeader().joinGroup(request, origin, () -> {}, result -> {
             memberId = result.memberId();
             generation = result.generation();
             lastJoin = result;
@@ -102,7 +107,7 @@ final class TestMember {
                 .map(member -> member.identity().memberId())
                 .forEach(id -> assignments.put(id, id.getBytes(UTF_8)));
         SyncRequest request = new SyncRequest(GROUP_ID, getIdentity(), generation, protocolType, null, assignments);
-        return startCall(callback -> cluster.getLeader().syncGroup(request, callback));
+        return startCall(callback -> cluster.getLeader().syncGroup(request, () -> {}, callback));
     }
 
     SyncResult syncGroup() {
@@ -130,8 +135,8 @@ final class TestMember {
     }
 
     CoordinatorError leaveGroup() {
-        ItemErrors<MemberIdentity> errors =
-                cluster.runCall(callback -> cluster.getLeader().leaveGroup(GROUP_ID, List.of(getIdentity()), callback));
+        ItemErrors<MemberIdentity> errors = cluster.runCall(callback ->
+                cluster.getLeader().leaveGroup(GROUP_ID, List.of(getIdentity()), cluster.createOrigin(), callback));
         return errors.getError(getIdentity());
     }
 }

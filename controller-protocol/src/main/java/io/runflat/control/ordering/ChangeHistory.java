@@ -79,6 +79,12 @@ public final class ChangeHistory {
         return getLatestChange(resourceId).timeNanos();
     }
 
+    /** Like {@link #getChangeTimeNanos}, but only for a latest change that {@code connectionId} has made. */
+    public long getOwnChangeTimeNanos(long resourceId, long connectionId) {
+        LatestChange latest = getLatestChange(resourceId);
+        return latest.connectionId() == connectionId ? latest.timeNanos() : Long.MIN_VALUE;
+    }
+
     /**
      * Compares a request with the changes that other connections have made to {@code resourceIds}.
      *

@@ -68,10 +68,8 @@ final class HeartbeatProcessor {
     /** {@code session} is that of the identity's member ID. */
     CoordinatorError checkIdentity(MemberIdentity identity, @Nullable MemberSession session) {
         MemberSession instance = members.findStaticSession(identity.instanceId());
-        if (instance != null && !instance.equals(session)) {
-            return CoordinatorError.FENCED_INSTANCE_ID;
-        }
-        return session == null ? CoordinatorError.UNKNOWN_MEMBER_ID : CoordinatorError.NONE;
+        boolean isInstanceTaken = instance != null && !instance.equals(session);
+        return session == null || isInstanceTaken ? identity.getMismatchError(isInstanceTaken) : CoordinatorError.NONE;
     }
 
     /** For the heartbeat of a classic member, which reports no partitions and can be given none. */

@@ -50,14 +50,9 @@ final class Members {
         return member != null && (instanceId == null || instanceId.equals(member.getInstanceId())) ? member : null;
     }
 
-    /**
-     * Returns why {@link #findByIdentity} found no member. An empty member ID was never fenced: librdkafka clears its
-     * ID at its session timeout and still commits with its instance ID, and must be able to rejoin.
-     */
+    /** Returns why {@link #findByIdentity} found no member. */
     CoordinatorError getIdentityError(MemberIdentity identity) {
-        return identity.memberId().isEmpty() || findByInstanceId(identity.instanceId()) == null
-                ? CoordinatorError.UNKNOWN_MEMBER_ID
-                : CoordinatorError.FENCED_INSTANCE_ID;
+        return identity.getMismatchError(findByInstanceId(identity.instanceId()) != null);
     }
 
     void addMember(Member member) {

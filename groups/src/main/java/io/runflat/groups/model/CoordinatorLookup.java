@@ -7,4 +7,7 @@ public sealed interface CoordinatorLookup {
 
     /** The client may retry. */
     record Unavailable(String reason) implements CoordinatorLookup {}
+
+    /** This broker's metadata names itself, but it may have been replaced. The client must ask another broker. */
+    record Unconfirmed() implements CoordinatorLookup {}
 }

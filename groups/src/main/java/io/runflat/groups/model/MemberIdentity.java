@@ -1,5 +1,6 @@
 package io.runflat.groups.model;
 
+import io.runflat.coordinator.CoordinatorError;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,4 +11,16 @@ import org.jspecify.annotations.Nullable;
  */
 public record MemberIdentity(String memberId, @Nullable String instanceId) {
     public static final MemberIdentity NONE = new MemberIdentity("", null);
+
+    /**
+     * Returns the error for an identity that names no member. An empty member ID was never fenced: librdkafka clears
+     * its ID at its session timeout and still commits with its instance ID, and must be able to rejoin.
+     *
+     * @param isInstanceTaken whether another member has the instance ID
+     */
+    public CoordinatorError getMismatchError(boolean isInstanceTaken) {
+        return isInstanceTaken && !memberId.isEmpty()
+                ? CoordinatorError.FENCED_INSTANCE_ID
+                : CoordinatorError.UNKNOWN_MEMBER_ID;
+    }
 }

@@ -89,6 +89,7 @@ final class ConsumerHeartbeatApi implements ApiFamily {
                 request.topicPartitions() == null ? null : listOwnedPartitions(request));
         coordinators.sendConsumerHeartbeat(
                 heartbeat,
+                context.getOrigin(),
                 result -> context.buildResponse(
                         result.assignment() == null ? 0 : result.assignment().size(), () -> createResponse(result)));
     }

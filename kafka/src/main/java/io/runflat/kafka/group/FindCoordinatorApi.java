@@ -68,7 +68,7 @@ final class FindCoordinatorApi implements ApiFamily {
                 .filter(isAllowed::get)
                 .mapToObj(keys::get)
                 .toList();
-        Consumer<List<CoordinatorLookup>> respond = lookups -> context.buildResponse(keys.size(), () -> {
+        Consumer<List<CoordinatorLookup>> sendLookups = lookups -> context.buildResponse(keys.size(), () -> {
             Iterator<CoordinatorLookup> remainingLookups = lookups.iterator();
             List<Coordinator> results = new ArrayList<>();
             for (String key : keys) {
@@ -79,6 +79,14 @@ final class FindCoordinatorApi implements ApiFamily {
             }
             return createResponse(results, context);
         });
+        Consumer<List<CoordinatorLookup>> respond = lookups -> {
+            if (lookups.contains(new CoordinatorLookup.Unconfirmed())) {
+                // After an error, the Java client would ask this broker again for as long as the connection is idle.
+                context.closeConnection("this broker cannot confirm that it coordinates, so another one must answer");
+            } else {
+                sendLookups.accept(lookups);
+            }
+        };
         // A lookup can create the offsets topic, which an unauthorized client must not cause.
         if (allowedKeys.isEmpty()) {
             respond.accept(List.of());
@@ -100,6 +108,8 @@ final class FindCoordinatorApi implements ApiFamily {
         return switch (lookup) {
             case CoordinatorLookup.Unavailable(String reason) ->
                 createFailure(Errors.COORDINATOR_NOT_AVAILABLE, reason);
+            case CoordinatorLookup.Unconfirmed _ ->
+                throw new IllegalStateException("An unconfirmed lookup has no response");
             case CoordinatorLookup.Found(BrokerInfo broker) -> {
                 Endpoint endpoint = broker.listeners().get(listenerName);
                 yield endpoint == null

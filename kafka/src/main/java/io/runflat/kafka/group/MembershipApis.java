@@ -107,12 +107,13 @@ final class MembershipApis implements ApiFamily {
                 version >= FIRST_JOIN_VERSION_WITH_REQUIRED_ID,
                 version >= FIRST_JOIN_VERSION_WITH_SKIP_ASSIGNMENT);
         HeldRequest held = HeldRequest.holdRequest(context);
+        // What the group keeps of the request counts toward group.memory.bytes.
         coordinators.joinGroup(
                 join,
+                context.getOrigin(),
+                context::releaseRequestHeap,
                 result -> held.completeRequest(pending ->
                         pending.buildResponse(result.members().size(), () -> createJoinResponse(result, version))));
-        // What the group keeps of the request counts toward group.memory.bytes.
-        coordinators.runAfterRequests(request.groupId(), context::releaseRequestHeap);
     }
 
     private static JoinGroupResponseData createJoinResponse(JoinResult result, short version) {
@@ -146,8 +147,9 @@ final class MembershipApis implements ApiFamily {
                 assignments);
         HeldRequest held = HeldRequest.holdRequest(context);
         coordinators.syncGroup(
-                sync, result -> held.completeRequest(pending -> pending.sendResponse(createSyncResponse(result))));
-        coordinators.runAfterRequests(request.groupId(), context::releaseRequestHeap);
+                sync,
+                context::releaseRequestHeap,
+                result -> held.completeRequest(pending -> pending.sendResponse(createSyncResponse(result))));
     }
 
     private static SyncGroupResponseData createSyncResponse(SyncResult result) {
@@ -163,9 +165,10 @@ final class MembershipApis implements ApiFamily {
     private void sendHeartbeat(HeartbeatRequestData request, RequestContext context) {
         MemberIdentity member = new MemberIdentity(request.memberId(), request.groupInstanceId());
         coordinators.sendHeartbeat(request.groupId(), member, request.generationId(), error -> {
-            // Clients do not expect that code here, and no session starts before loading has finished.
-            CoordinatorError reported =
-                    error == CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS ? CoordinatorError.NONE : error;
+            // Clients do not expect that code here. Success would confirm a member that may have been removed.
+            CoordinatorError reported = error == CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS
+                    ? CoordinatorError.COORDINATOR_NOT_AVAILABLE
+                    : error;
             context.sendResponse(new HeartbeatResponseData().setErrorCode(toErrorCode(reported)));
         });
     }
@@ -180,6 +183,7 @@ final class MembershipApis implements ApiFamily {
         coordinators.leaveGroup(
                 request.groupId(),
                 members,
+                context.getOrigin(),
                 errors -> context.buildResponse(
                         members.size(),
                         () -> batched

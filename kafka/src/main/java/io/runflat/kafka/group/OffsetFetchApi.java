@@ -13,6 +13,7 @@ import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicInfo;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
@@ -44,6 +46,12 @@ final class OffsetFetchApi implements ApiFamily {
 
     /** No client can commit this value, because {@link #convertOffset} compares by identity. */
     private static final CommittedOffset UNSTABLE_OFFSET = new CommittedOffset(-1, -1, "");
+
+    /**
+     * librdkafka's marker for "query the committed offset". If its assignment has changed during the request, it starts
+     * an unstable partition at the returned offset, and -1 would apply auto.offset.reset.
+     */
+    private static final long LIBRDKAFKA_STORED_OFFSET = -1_000;
 
     private final GroupCoordinators coordinators;
     private final Shards shards;
@@ -171,6 +179,18 @@ final class OffsetFetchApi implements ApiFamily {
         if (errorCode == Errors.NONE.code()
                 || context.getVersion() < OffsetFetchRequest.TOP_LEVEL_ERROR_AND_NULL_TOPICS_MIN_VERSION) {
             response.setTopics(listRequestedOffsets(image, permissions, group.topics(), offsets, errorCode));
+        } else if (context.getVersion() >= FIRST_STABLE_VERSION
+                && Errors.forCode(errorCode).exception() instanceof RetriableException) {
+            // librdkafka repeats an assignment's request only for this error of a partition. It still looks up the
+            // coordinator for the group's error, which is the only one that other clients read.
+            response.setTopics(listRequestedOffsets(
+                    image, permissions, group.topics(), offsets, Errors.UNSTABLE_OFFSET_COMMIT.code()));
+        }
+        if (context.getClientSoftware() == ClientSoftware.LIBRDKAFKA) {
+            response.topics().stream()
+                    .flatMap(topic -> topic.partitions().stream())
+                    .filter(partition -> partition.errorCode() == Errors.UNSTABLE_OFFSET_COMMIT.code())
+                    .forEach(partition -> partition.setCommittedOffset(LIBRDKAFKA_STORED_OFFSET));
         }
         return response;
     }

@@ -44,6 +44,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -350,7 +351,59 @@ class MembershipApisTest {
         cluster.suspendCoordinator(0);
         assertThat(joinGroup(createJoin(), 9).errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
         assertThat(syncGroup("member", 5).errorCode()).isEqualTo(Errors.REBALANCE_IN_PROGRESS.code());
-        assertThat(sendHeartbeat(client, "member", 4)).isEqualTo(Errors.NONE);
+        assertThat(sendHeartbeat(client, "member", 4)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    }
+
+    @Test
+    void heartbeatWaitsForALoadingCoordinator() {
+        String memberId = joinGroup(createJoin(), 3).memberId();
+        syncGroup(memberId, 3);
+        cluster.suspendCoordinator(0);
+        cluster.getShards(0).getShards().getFirst().getLoop().scheduleMs(300, cluster::resumeCommits);
+
+        assertThat(sendHeartbeat(client, memberId, 4)).isEqualTo(Errors.NONE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void replacedCoordinatorClosesTheConnectionInsteadOfNamingItself(int keyType) {
+        cluster.expireLease(0);
+        assertThat(findCoordinator(keyType, 3).nodeId()).isZero();
+
+        cluster.cutOffBroker(0);
+        cluster.moveCoordinator(1);
+
+        assertThatThrownBy(() -> findCoordinator(keyType, 3)).hasMessageContaining("another one must answer");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {7, 9})
+    void offsetFetchOnAFormerCoordinatorHasThePartitionErrorThatLibrdkafkaRetries(int version) {
+        client.software = ClientSoftware.LIBRDKAFKA;
+        cluster.moveCoordinator(1);
+        var group = new OffsetFetchRequestData.OffsetFetchRequestGroup()
+                .setGroupId(GROUP_ID)
+                .setTopics(List.of(new OffsetFetchRequestData.OffsetFetchRequestTopics()
+                        .setName("orders")
+                        .setPartitionIndexes(List.of(0, 1))));
+        var request = OffsetFetchRequest.Builder.forTopicNames(
+                        new OffsetFetchRequestData().setGroups(List.of(group)), false)
+                .build((short) version)
+                .data();
+
+        var response = client.sendRequest(request, version, OffsetFetchResponseData.class);
+
+        assertThat(Errors.forCode(
+                        version < 8
+                                ? response.errorCode()
+                                : response.groups().getFirst().errorCode()))
+                .isEqualTo(Errors.NOT_COORDINATOR);
+        Stream<String> partitions = version < 8
+                ? response.topics().getFirst().partitions().stream()
+                        .map(partition -> Errors.forCode(partition.errorCode()) + " " + partition.committedOffset())
+                : response.groups().getFirst().topics().getFirst().partitions().stream()
+                        .map(partition -> Errors.forCode(partition.errorCode()) + " " + partition.committedOffset());
+        assertThat(partitions).hasSize(2).containsOnly("UNSTABLE_OFFSET_COMMIT -1000");
     }
 
     @ParameterizedTest
