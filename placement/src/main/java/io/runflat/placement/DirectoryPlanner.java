@@ -1,5 +1,6 @@
 package io.runflat.placement;
 
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.metadata.PartitionInfo;
 import java.util.Comparator;
@@ -157,7 +158,9 @@ public final class DirectoryPlanner {
 
     private boolean relocateReplica(PlannedPartition partition, DirectorySpace directory, Move.Reason reason) {
         PlannedBroker broker = model.getBroker(directory.brokerId);
-        if (!broker.destination || !broker.info.isHealthy(directory.id) || !hasHealthyPeers(partition, broker.id)) {
+        // An older cluster version cannot record that the removed replica must return.
+        if (model.input.image().clusterVersion() < ClusterVersion.BALANCING
+                || !broker.destination || !broker.info.isHealthy(directory.id) || !hasHealthyPeers(partition, broker.id)) {
             return false;
         }
         boolean canSpareReplica = canSpareReplica(partition.info);

@@ -227,6 +227,27 @@ class ReassignmentPlannerTest {
                 .containsExactly(List.of(4, 1, 2));
     }
 
+    /** With four brokers, a temporary one would hold the replica. */
+    @ParameterizedTest
+    @CsvSource({"3, 3, false", "4, 3, false", "3, 4, true", "4, 4, true"})
+    void rebalanceRelocatesOnlyAtAClusterVersionThatRecordsTheReturn(
+            int brokerCount, int clusterVersion, boolean isRelocationExpected) {
+        state.applyRecord(new MetadataRecord.ClusterVersionChange(clusterVersion));
+        createCluster(brokerCount, 0);
+        for (int index = 0; index < 12; index++) {
+            List<Integer> replicas = IntStream.range(index, index + 3).mapToObj(id -> id % brokerCount).toList();
+            putPartition(index, replicas, List.of(), List.of(), replicas.stream().map(id -> new DirectoryId(id + 1L)).toList());
+        }
+        addBroker(0, false, Stream.of(1, 100)
+                .map(id -> new BrokerInfo.Directory(new DirectoryId(id), DirectoryHealth.HEALTHY, 0, null))
+                .toList());
+
+        List<Move> moves = ReassignmentPlanner.planRebalance(state.createImage(1), WIDTH, Set.of());
+
+        assertThat(moves.stream().anyMatch(move -> !move.targetReplicas().containsAll(move.directoryIds().keySet())))
+                .isEqualTo(isRelocationExpected);
+    }
+
     /** Moves partition 0 from broker 0 to broker 3, whose other directory is healthy. */
     private void startMoveToUnwritableDirectory(DirectoryHealth health) {
         var healthy = new BrokerInfo.Directory(new DirectoryId(4), DirectoryHealth.HEALTHY, 0, null);

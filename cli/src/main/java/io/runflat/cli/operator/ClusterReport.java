@@ -1,5 +1,8 @@
 package io.runflat.cli.operator;
 
+import io.runflat.metadata.TopicInfo;
+import java.util.Arrays;
+import java.util.ArrayList;
 import static io.runflat.cli.operator.OperatorCommand.printItems;
 import static io.runflat.cli.operator.OperatorCommand.printTable;
 
@@ -43,6 +46,7 @@ record ClusterReport(
         List<Summary> damagedPartitions,
         List<Summary> reassigningPartitions,
         List<Summary> substitutedPartitions,
+        List<Summary> reducedReplicationPartitions,
         List<BackfillReport> backfills,
         @Nullable BalancerStatus balancer) {
 
@@ -81,8 +85,27 @@ record ClusterReport(
                 summarize.apply(cluster.damaged()),
                 summarize.apply(cluster.reassigning()),
                 summarize.apply(cluster.substituted()),
+                summarize.apply(listReducedReplication(image)),
                 BackfillReport.createReports(image, statuses),
                 state.quorum().balancer());
+    }
+
+    /** Returns the partitions with a lower replication factor than another one of their topic, which may be deliberate. */
+    private static List<NamedPartition> listReducedReplication(ClusterImage image) {
+        List<NamedPartition> reduced = new ArrayList<>();
+        for (TopicInfo topic : image.topicsByName().values()) {
+            int[] factors = new int[topic.partitions().size()];
+            Arrays.setAll(factors, index -> image.placements()
+                    .getReplicationFactor(new PartitionId(topic.id(), index), topic.partitions().get(index)));
+            int maxFactor = Arrays.stream(factors).max().orElse(0);
+            for (int index = 0; index < factors.length; index++) {
+                if (factors[index] < maxFactor) {
+                    reduced.add(new NamedPartition(
+                            topic.name(), new PartitionId(topic.id(), index), topic.partitions().get(index)));
+                }
+            }
+        }
+        return reduced;
     }
 
     String describeHealth() {
@@ -167,6 +190,7 @@ record ClusterReport(
         printPartitions(output, "Damaged", damagedPartitions);
         printPartitions(output, "Reassigning", reassigningPartitions);
         printPartitions(output, "With substitutes", substitutedPartitions);
+        printPartitions(output, "With fewer replicas than others of their topic, until they are reassigned", reducedReplicationPartitions);
         BackfillReport.printReports(output, backfills);
     }
 

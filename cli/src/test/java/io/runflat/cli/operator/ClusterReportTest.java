@@ -1,5 +1,7 @@
 package io.runflat.cli.operator;
 
+import io.runflat.metadata.PartitionInfo;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
@@ -110,6 +112,30 @@ class ClusterReportTest {
         assertThat(partition.dependsOnBroker(image, 1)).isFalse();
         assertThat(NamedPartition.listPartitions(image, stalledIds).getFirst().dependsOnBroker(image, 1))
                 .isTrue();
+    }
+
+    @Test
+    void listsAPartitionWithFewerReplicasThanTheOthersOfItsTopic() {
+        var topic = new TopicInfo(new TopicId(1, 1), "events", TopicConfig.DEFAULT,
+                List.of(createPartition(List.of(1, 2, 3)), createPartition(List.of(2, 3))));
+        ClusterImage image = new ClusterImage(
+                1,
+                1,
+                NamedPartitionTest.createImage().brokers(),
+                new TreeMap<>(Map.of(topic.id(), topic)),
+                new TreeMap<>(Map.of(topic.name(), topic)));
+        StringWriter text = new StringWriter();
+
+        ClusterReport.createReport("test", createState(image, Set.of()), List.of(), Map.of(), "")
+                .printText(new PrintWriter(text, true));
+
+        assertThat(text.toString()).contains("With fewer replicas", "events-1").doesNotContain("events-0");
+    }
+
+    private static PartitionInfo createPartition(List<Integer> replicas) {
+        List<DirectoryId> directories = replicas.stream().map(id -> new DirectoryId(id)).toList();
+        return new PartitionInfo(
+                replicas, directories, List.of(), replicas, replicas.getFirst(), 0, 0, 2, 2, -1, false, -1, List.of());
     }
 
     private static ClusterHealth getConfirmedHealth(long appliedVersion) {

@@ -1,5 +1,6 @@
 package io.runflat.controller.balance;
 
+import static io.runflat.common.Checks.checkState;
 import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 
 import io.runflat.common.CodeProbes;
@@ -114,9 +115,12 @@ final class DirectoryMoves {
                 .orElse(null);
     }
 
-    /** Called together with the start of {@code move}. */
+    /** Called together with the start of {@code move}, so that one entry has a replica's removal and its return. */
     void recordStart(Move move) {
         if (state.getClusterVersion() < ClusterVersion.BALANCING) {
+            checkState(
+                    move.targetReplicas().containsAll(move.directoryIds().keySet()),
+                    "The cluster version cannot record the relocation of move=%s", move);
             return;
         }
         // A running reassignment may raise the factor, and its cancellation must lower it again.
