@@ -149,7 +149,8 @@ public final class ClusterRestore {
                     TopicCatalog.Topic topic =
                             topicsById.get(offset.partitionId().topicId());
                     PartitionCopy copy = copies.get(offset.partitionId());
-                    if (topic != null && offset.partitionId().index() < topic.partitionCount()) {
+                    // A negative offset is no position, so the group starts at its auto.offset.reset.
+                    if (topic != null && offset.partitionId().index() < topic.partitionCount() && offset.offset() >= 0) {
                         offsets.put(
                                 new TopicPartition(
                                         topic.name(), offset.partitionId().index()),

@@ -1,5 +1,7 @@
 package io.runflat.kafka.restore;
 
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import java.io.InputStream;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
@@ -21,7 +23,6 @@ import java.util.TreeSet;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 
@@ -34,7 +35,8 @@ final class PartitionCopy {
     static final int MAX_RECORD_BYTES = 100 << 20;
 
     interface RecordSink {
-        void acceptRecord(Record record, CompressionType sourceCodec, long newOffset) throws IOException;
+        /** The records get consecutive offsets from 0. */
+        void acceptRecord(EncodedRecord record, CompressionType sourceCodec) throws IOException;
     }
 
     private final TopicPartition partition;
@@ -131,7 +133,7 @@ final class PartitionCopy {
             return true;
         }
         long endOffset = RecordBatches.getEndOffset(bytes, 0);
-        var outcome = outcomes.findOutcome(RecordBatches.getProducerId(bytes, 0), endOffset);
+        var outcome = outcomes.findOutcome(bytes);
         if (outcome == TransactionOutcomes.Outcome.UNKNOWN) {
             addMissingRange(batch.startOffset(), endOffset, Reason.UNDECIDED);
         }
@@ -139,22 +141,23 @@ final class PartitionCopy {
     }
 
     private void copyBatch(BatchCursor.Step.Batch batch, BufferSupplier buffers, RecordSink sink) throws IOException {
-        RecordBatch decoded =
+        var decoded = (DefaultRecordBatch)
                 MemoryRecords.readableRecords(batch.bytes().nioBuffer().slice()).firstBatch();
-        try (var records = decoded.streamingIterator(buffers)) {
-            while (records.hasNext()) {
-                Record record = records.next();
+        try (InputStream input = decoded.recordInputStream(buffers)) {
+            for (int count = RecordBatches.getRecordCount(batch.bytes(), 0); count > 0; count--) {
+                EncodedRecord record = EncodedRecord.readRecord(decoded, input);
                 if (record.offset() < batch.startOffset()) {
                     continue;
                 }
-                if (record.sizeInBytes() > MAX_RECORD_BYTES) {
+                if (record.fields().limit() > MAX_RECORD_BYTES) {
                     addMissingRange(record.offset(), record.offset() + 1, Reason.TOO_LARGE);
                     continue;
                 }
                 while (!pendingPositions.isEmpty() && pendingPositions.first() <= record.offset()) {
                     newOffsetsByPosition.put(pendingPositions.removeFirst(), recordCount);
                 }
-                sink.acceptRecord(record, decoded.compressionType(), recordCount++);
+                sink.acceptRecord(record, decoded.compressionType());
+                recordCount++;
             }
         }
     }

@@ -1,131 +1,103 @@
 package io.runflat.kafka.restore;
 
+import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.time.Duration;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicReference;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerConfig;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.apache.kafka.common.utils.Utils;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 
 /**
- * Produces the records of one partition. From the source's first compressed batch on, it uses that batch's codec, which
- * the partition's consumers can decode. It has its own producer, whose metrics give the partition's size. Used by one
- * thread.
+ * Collects the records of one partition into idempotent batches. From the source's first compressed batch on, it uses
+ * that batch's codec, which the partition's consumers can decode. Used by one thread.
  */
-final class PartitionWriter implements PartitionCopy.RecordSink, AutoCloseable {
-    private static final int DELIVERY_TIMEOUT_MS = 600_000;
+final class PartitionWriter implements PartitionCopy.RecordSink {
+    /** Before compression. A larger record has a batch of its own. */
+    private static final int BATCH_BYTES = 256 << 10;
 
-    /** Of unacknowledged records. A larger record is sent alone. */
-    private static final int WINDOW_BYTES = 8 << 20;
+    /** An upper bound of a record's encoding besides its fields. */
+    private static final int RECORD_OVERHEAD_BYTES = 21;
 
-    /** The heap that an unacknowledged record takes besides its content. */
-    private static final int RECORD_OVERHEAD_BYTES = 200;
+    interface BatchSender {
+        /** Returns the same value at each call. */
+        ProducerIdAndEpoch getProducerId() throws IOException;
 
-    private final TopicPartition partition;
-    private final Map<String, Object> settings;
-    private final Semaphore window = new Semaphore(WINDOW_BYTES);
+        /** Returns once {@code batch} is stored at {@code expectedOffset}. */
+        void sendBatch(MemoryRecords batch, long expectedOffset) throws IOException;
+    }
 
-    /** The first failed send. Later records would have other offsets than the translated ones. */
-    private final AtomicReference<@Nullable String> sendFailure = new AtomicReference<>();
-
-    private @Nullable KafkaProducer<byte[], byte[]> producer;
+    private final BatchSender sender;
+    private final List<EncodedRecord> records = new ArrayList<>();
     private CompressionType codec = CompressionType.NONE;
+    private int collectedBytes;
+    private long baseOffset;
     private long sentBytes;
 
-    PartitionWriter(TopicPartition partition, Map<String, String> clientSettings) {
-        this.partition = partition;
-        settings = new HashMap<>(clientSettings);
-        settings.remove(ProducerConfig.TRANSACTIONAL_ID_CONFIG);
-        settings.put(ProducerConfig.METRIC_REPORTER_CLASSES_CONFIG, "");
-        settings.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
-        settings.put(ProducerConfig.ACKS_CONFIG, "all");
-        settings.put(ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10);
-        settings.put(ProducerConfig.LINGER_MS_CONFIG, 10);
-        settings.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, PartitionCopy.MAX_RECORD_BYTES + (1 << 20));
-        settings.put(ProducerConfig.BUFFER_MEMORY_CONFIG, PartitionCopy.MAX_RECORD_BYTES + (1L << 20));
-        settings.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, DELIVERY_TIMEOUT_MS);
-        settings.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, DELIVERY_TIMEOUT_MS);
+    PartitionWriter(BatchSender sender) {
+        this.sender = sender;
     }
 
     @Override
-    @SuppressWarnings("FutureReturnValueIgnored")
-    public void acceptRecord(Record record, CompressionType sourceCodec, long newOffset) throws IOException {
-        if (codec == CompressionType.NONE && sourceCodec != codec) {
-            finishSends();
-            codec = sourceCodec;
+    public void acceptRecord(EncodedRecord record, CompressionType sourceCodec) throws IOException {
+        int sizeBytes = record.fields().limit() + RECORD_OVERHEAD_BYTES;
+        boolean startsCompression = codec == CompressionType.NONE && sourceCodec != codec;
+        if (startsCompression || collectedBytes + sizeBytes > BATCH_BYTES) {
+            flushRecords();
         }
-        if (producer == null) {
-            settings.put(ProducerConfig.COMPRESSION_TYPE_CONFIG, codec.name);
-            producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
-        }
-        var message = new ProducerRecord<byte[], byte[]>(
-                partition.topic(),
-                partition.partition(),
-                record.timestamp() < 0 ? null : record.timestamp(),
-                Utils.toNullableArray(record.key()),
-                Utils.toNullableArray(record.value()),
-                Arrays.<Header>asList(record.headers()));
-        int reservedBytes = Math.min(WINDOW_BYTES, record.sizeInBytes() + RECORD_OVERHEAD_BYTES);
-        reserveWindow(reservedBytes);
-        producer.send(message, (metadata, failure) -> {
-            if (failure != null) {
-                sendFailure.compareAndSet(null, "Cannot write to " + partition + ": " + failure.getMessage());
-            } else if (metadata.hasOffset() && metadata.offset() != newOffset) {
-                sendFailure.compareAndSet(
-                        null,
-                        "Another client has written to %s: a record got offset %d instead of %d"
-                                .formatted(partition, metadata.offset(), newOffset));
-            }
-            window.release(reservedBytes);
-        });
+        codec = startsCompression ? sourceCodec : codec;
+        records.add(record);
+        collectedBytes += sizeBytes;
     }
 
-    /** Waits until each record is acknowledged, and returns the bytes of all batches. A retry counts again. */
-    long finishSends() throws IOException {
-        reserveWindow(WINDOW_BYTES);
-        window.release(WINDOW_BYTES);
-        if (producer != null) {
-            sentBytes += producer.metrics().entrySet().stream()
-                    .filter(entry -> entry.getKey().group().equals("producer-topic-metrics")
-                            && entry.getKey().name().equals("byte-total"))
-                    .map(entry -> ((Number) entry.getValue().metricValue()).longValue())
-                    .findAny()
-                    .orElseThrow();
+    /** Waits until each record is acknowledged, and returns the bytes of all batches. */
+    long flushRecords() throws IOException {
+        if (!records.isEmpty()) {
+            MemoryRecords batch = encodeBatch(sender.getProducerId());
+            sender.sendBatch(batch, baseOffset);
+            sentBytes += batch.sizeInBytes();
+            baseOffset += records.size();
+            records.clear();
+            collectedBytes = 0;
         }
-        close();
         return sentBytes;
     }
 
-    private void reserveWindow(int byteCount) throws IOException {
-        try {
-            window.acquire(byteCount);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("The copy of " + partition + " was interrupted");
+    private MemoryRecords encodeBatch(ProducerIdAndEpoch producer) throws IOException {
+        long baseTimestampMs = records.getFirst().timestampMs();
+        var bytes = new ByteBufferOutputStream(DefaultRecordBatch.RECORD_BATCH_OVERHEAD + collectedBytes);
+        bytes.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+        try (var output =
+                new DataOutputStream(Compression.of(codec).build().wrapForOutput(bytes, RecordBatch.MAGIC_VALUE_V2))) {
+            for (int index = 0; index < records.size(); index++) {
+                records.get(index).writeTo(output, baseTimestampMs, index);
+            }
         }
-        String failure = sendFailure.get();
-        if (failure != null) {
-            throw new IOException(failure);
-        }
-    }
-
-    @Override
-    public void close() {
-        if (producer != null) {
-            producer.close(Duration.ZERO);
-            producer = null;
-        }
+        ByteBuffer buffer = bytes.buffer().flip();
+        DefaultRecordBatch.writeHeader(
+                buffer,
+                /* baseOffset= */ 0,
+                /* lastOffsetDelta= */ records.size() - 1,
+                buffer.limit(),
+                RecordBatch.MAGIC_VALUE_V2,
+                codec,
+                TimestampType.CREATE_TIME,
+                baseTimestampMs,
+                records.stream().mapToLong(EncodedRecord::timestampMs).max().orElseThrow(),
+                producer.producerId,
+                producer.epoch,
+                /* sequence= */ (int) (baseOffset & Integer.MAX_VALUE),
+                /* isTransactional= */ false,
+                /* isControlBatch= */ false,
+                /* isDeleteHorizonSet= */ false,
+                RecordBatch.NO_PARTITION_LEADER_EPOCH,
+                records.size());
+        return MemoryRecords.readableRecords(buffer.rewind());
     }
 }

@@ -24,7 +24,7 @@ public record RestoreReport(
     public enum Reason {
         NO_OBJECT("no object has them"),
         NOT_UPLOADED("they were not uploaded, or the newest objects are missing"),
-        DAMAGED("their object is damaged"),
+        DAMAGED("their object is damaged or unreadable"),
         LOST("the cluster had lost them before their upload"),
         UNKNOWN_HISTORY("their object is from a leader epoch that the catalog does not have"),
         UNDECIDED("only the records of transactions whose outcome is not in the bucket"),

@@ -1,5 +1,6 @@
 package io.runflat.kafka.restore;
 
+import org.jspecify.annotations.Nullable;
 import io.runflat.common.Clock;
 import io.runflat.common.store.ObjectStoreException;
 import io.runflat.storage.remote.BucketReader;
@@ -8,7 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Repeats the requests that fail because the store is unavailable. Such a failure never counts as damage. */
-record RetryingBucket(BucketReader bucket, Consumer<String> progress) implements BucketReader {
+final class RetryingBucket implements BucketReader {
     private static final long TIMEOUT_MS = 60_000;
     private static final long RETRY_DELAY_MS = 2_000;
 
@@ -16,8 +17,33 @@ record RetryingBucket(BucketReader bucket, Consumer<String> progress) implements
         T sendRequest() throws ObjectStoreException;
     }
 
+    private final BucketReader bucket;
+    private final Consumer<String> progress;
+    private volatile @Nullable String readableKey;
+
+    RetryingBucket(BucketReader bucket, Consumer<String> progress) {
+        this.bucket = bucket;
+        this.progress = progress;
+    }
+
+    /** A rejection is the object's own failure if the store still returns another one. */
     @Override
     public void readRange(String key, long position, ByteBuffer target) throws ObjectStoreException {
+        try {
+            repeatRead(key, position, target);
+            readableKey = key;
+        } catch (ObjectStoreException e) {
+            String otherKey = readableKey;
+            if (e.getReason() != ObjectStoreException.Reason.MISCONFIGURED || otherKey == null) {
+                throw e;
+            }
+            repeatRead(otherKey, 0, ByteBuffer.allocate(1));
+            progress.accept("The store refuses to return " + key + ": " + e.getMessage());
+            throw new ObjectStoreException(ObjectStoreException.Reason.UNREADABLE, String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    private void repeatRead(String key, long position, ByteBuffer target) throws ObjectStoreException {
         repeatRequest(() -> {
             bucket.readRange(key, position, target.duplicate());
             return target;

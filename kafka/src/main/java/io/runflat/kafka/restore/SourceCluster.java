@@ -135,6 +135,7 @@ final class SourceCluster {
     List<TopicCatalog.Topic> selectTopics(Set<String> names) throws IOException {
         Set<String> deletedIds = new HashSet<>(bucket.listNames(prefix + StoreClient.TOMBSTONE_PREFIX));
         Set<String> unknownNames = new HashSet<>(names);
+        Set<String> usedNames = new HashSet<>();
         List<TopicCatalog.Topic> topics = new ArrayList<>();
         for (TopicCatalog.Topic topic : catalog.topics()) {
             if (topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME)
@@ -145,7 +146,7 @@ final class SourceCluster {
             if (deletedIds.contains(topic.id().toString())) {
                 problems.accept("Topic " + topic.name() + ": the bucket has a tombstone for it");
             } else {
-                topics.add(topic);
+                topics.add(usedNames.add(topic.name()) ? topic : renameLostTopic(topic));
             }
         }
         if (!unknownNames.isEmpty()) {
@@ -156,6 +157,14 @@ final class SourceCluster {
             reportUnlistedTopics(deletedIds);
         }
         return topics;
+    }
+
+    /** After a loss of metadata, an operator may have created another topic with the name of a lost one. */
+    private TopicCatalog.Topic renameLostTopic(TopicCatalog.Topic topic) {
+        String newName = "lost-" + topic.id();
+        problems.accept("The name of the topic " + topic.name() + " that the metadata has lost: it is now " + newName);
+        return new TopicCatalog.Topic(
+                topic.id(), newName, topic.partitionCount(), topic.replicationFactor(), topic.settings(), topic.tieredPartitions());
     }
 
     private void reportUnlistedTopics(Set<String> deletedIds) throws IOException {

@@ -39,6 +39,8 @@ final class TargetCluster implements AutoCloseable {
             Long.toString(Long.MAX_VALUE),
             TopicSetting.MAX_MESSAGE_BYTES.getName(),
             Integer.toString(64 << 20),
+            TopicSetting.RETENTION_MS.getName(),
+            "-1",
             RETENTION_BYTES,
             "-1");
 
@@ -114,9 +116,10 @@ final class TargetCluster implements AutoCloseable {
 
     /** Returns once each record is acknowledged at the offset that {@code copy} expects. */
     RestoredPartition writePartition(PartitionCopy copy) throws IOException {
-        try (PartitionWriter writer = new PartitionWriter(copy.getPartition(), clientSettings)) {
+        try (LeaderClient client = new LeaderClient(copy.getPartition(), clientSettings)) {
+            PartitionWriter writer = new PartitionWriter(client);
             RestoredPartition result = copy.copyRecords(writer);
-            maxPartitionBytesByTopic.merge(result.topic(), writer.finishSends(), Math::max);
+            maxPartitionBytesByTopic.merge(result.topic(), writer.flushRecords(), Math::max);
             return result;
         }
     }

@@ -1,5 +1,10 @@
 package io.runflat.kafka.restore;
 
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.header.Header;
+import java.util.stream.Stream;
 import static io.runflat.kafka.restore.TestBucket.PARTITION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -45,6 +50,7 @@ class PartitionCopyTest {
     private TestBucket bucket = new TestBucket(1);
     private final List<String> problems = new ArrayList<>();
     private final List<Long> values = new ArrayList<>();
+    private final List<MemoryRecords> sentBatches = new ArrayList<>();
     private DeletedPrefixes deleted = DeletedPrefixes.EMPTY;
     private int leaderEpoch = 9;
 
@@ -100,8 +106,8 @@ class PartitionCopyTest {
             long producerId = random.nextLong(NO_PRODUCER, 3);
             if (producerId != NO_PRODUCER && random.nextInt(3) == 0) {
                 boolean isCommit = random.nextBoolean();
-                log.add(createMarker(offset, producerId, isCommit));
                 List<Long> decided = openOffsets.remove(producerId);
+                log.add(createMarker(offset, producerId, isCommit, decided == null ? ControlBatches.NO_OFFSET : decided.getFirst()));
                 committed.addAll(isCommit && decided != null ? decided : List.of());
             } else {
                 long endOffset = offset + random.nextInt(1, 5);
@@ -129,7 +135,7 @@ class PartitionCopyTest {
     @Test
     void laterCommitDoesNotDecideATransactionWhoseAbortIsMissing() throws IOException {
         bucket.uploadBatches(List.of(createBatch(0, 0, 2, 5), createBatch(0, 2, 3, NO_PRODUCER)), 0, 0);
-        bucket.uploadBatches(List.of(createBatch(0, 4, 6, 5), createMarker(6, 5, true), createBatch(0, 7, 8, 5)), 0, 0);
+        bucket.uploadBatches(List.of(createBatch(0, 4, 6, 5), createMarker(6, 5, true, 4), createBatch(0, 7, 8, 5)), 0, 0);
         bucket.uploadLostRange(new OffsetRange(8, 10));
         storeReplica(0, new LogPosition(0, 12));
 
@@ -141,6 +147,66 @@ class PartitionCopyTest {
                         createRange(8, 10, Reason.LOST),
                         createRange(10, 12, Reason.NOT_UPLOADED));
         assertThat(values).containsExactly(2L, 4L, 5L);
+    }
+
+    /** Producer 5 later aborts, and producer 6 has no later control batch. Only the last transaction is undecided. */
+    @Test
+    void restoresTheTransactionsWhoseCommitBatchesCompactionHasRemoved() throws IOException {
+        ByteBuf gap = Unpooled.buffer();
+        RecordBatches.writeEmptyBatch(gap, 0, 4, 2);
+        bucket.uploadBatches(
+                List.of(
+                        createBatch(0, 0, 2, 5),
+                        createBatch(0, 2, 4, 6),
+                        gap,
+                        createBatch(0, 6, 8, 5),
+                        createMarker(8, 5, false, 6),
+                        createBatch(0, 9, 10, 5)),
+                0,
+                0);
+
+        assertThat(copyPartition(List.of()).getMissingRanges()).containsExactly(createRange(9, 10, Reason.UNDECIDED));
+        assertThat(values).containsExactly(0L, 1L, 2L, 3L);
+    }
+
+    @Test
+    void keepsTheBytesOfAHeaderKeyAndAMissingTimestamp() throws IOException {
+        Header[] headers = {new RecordHeader("?", null)};
+        ByteBuf batch = Unpooled.wrappedBuffer(MemoryRecords.withRecords(
+                        Compression.NONE, new SimpleRecord(-1, null, new byte[Long.BYTES], headers))
+                .buffer());
+        batch.setByte(batch.writerIndex() - 2, 0xF6);
+        RecordBatches.setPosition(batch, 0, 0, 0);
+        RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, -1);
+        bucket.uploadBatches(List.of(batch), 0, 0);
+
+        copyPartition(List.of());
+
+        ByteBuf sent = Unpooled.wrappedBuffer(sentBatches.getFirst().buffer());
+        assertThat(RecordBatches.getBaseTimestamp(sent, 0)).isEqualTo(-1);
+        assertThat(sent.skipBytes(RecordBatches.HEADER_SIZE)).isEqualTo(batch.skipBytes(RecordBatches.HEADER_SIZE));
+    }
+
+    @Test
+    void unreadableObjectIsReportedAndDoesNotEndTheRestore() throws IOException {
+        bucket.rejectedKey = bucket.uploadBatches(List.of(createBatch(0, 0, 2, NO_PRODUCER)), 0, 0);
+        bucket.uploadBatches(List.of(createBatch(0, 2, 4, NO_PRODUCER)), 0, 0);
+
+        assertThat(copyPartition(List.of()).getMissingRanges()).containsExactly(createRange(0, 2, Reason.DAMAGED));
+        assertThat(values).containsExactly(2L, 3L);
+    }
+
+    @Test
+    void lostTopicGetsAnotherNameIfItsNameIsInUse() throws IOException {
+        List<TopicCatalog.Topic> topics = Stream.of(new TopicId(1, 1), new TopicId(2, 2))
+                .map(id -> new TopicCatalog.Topic(id, "topic", 1, 3, Map.of(), List.of()))
+                .toList();
+        bucket.storeVersion(TopicCatalog.PREFIX, 1, TopicCatalog.CODEC.encode(new TopicCatalog(0, topics)));
+
+        assertThat(SourceCluster.openCluster(bucket, null, problems::add).selectTopics(Set.of("topic")))
+                .extracting(TopicCatalog.Topic::name)
+                .containsExactly("topic", "lost-" + new TopicId(2, 2));
+        assertThat(problems).hasSize(1);
     }
 
     @Test
@@ -272,14 +338,30 @@ class PartitionCopyTest {
     private PartitionCopy copyPartition(List<GroupCatalog.Offset> offsets) throws IOException {
         storeTopics();
         storeLeaderships(2, new ReplicaCatalog.Leadership(PARTITION_ID, 0));
-        SourceCluster source = SourceCluster.openCluster(bucket, null, problems::add);
+        SourceCluster source = SourceCluster.openCluster(new RetryingBucket(bucket, _ -> {}), null, problems::add);
         PartitionCopy copy = source.planCopies(source.selectTopics(Set.of())).get(PARTITION_ID);
         offsets.forEach(copy::addGroupOffset);
         values.clear();
-        copy.copyRecords((record, _, newOffset) -> {
-            assertThat(newOffset).isEqualTo(values.size());
-            values.add(record.value().getLong());
+        sentBatches.clear();
+        PartitionWriter writer = new PartitionWriter(new PartitionWriter.BatchSender() {
+            @Override
+            public ProducerIdAndEpoch getProducerId() {
+                return new ProducerIdAndEpoch(1, (short) 0);
+            }
+
+            @Override
+            public void sendBatch(MemoryRecords batch, long expectedOffset) {
+                batch.firstBatch().ensureValid();
+                assertThat(batch.firstBatch().baseSequence()).isEqualTo(expectedOffset).isEqualTo(values.size());
+                for (Record record : batch.records()) {
+                    assertThat(expectedOffset + record.offset()).isEqualTo(values.size());
+                    values.add(record.value().getLong());
+                }
+                sentBatches.add(batch);
+            }
         });
+        copy.copyRecords(writer);
+        writer.flushRecords();
         assertThat(problems).isEmpty();
         return copy;
     }
@@ -324,9 +406,9 @@ class PartitionCopyTest {
         return bytes;
     }
 
-    private static ByteBuf createMarker(long offset, long producerId, boolean isCommit) {
+    private static ByteBuf createMarker(long offset, long producerId, boolean isCommit, long firstOffset) {
         ByteBuf bytes = ControlBatches.writeBatch(
-                Unpooled.buffer(), producerId, (short) 0, isCommit, 0, ControlBatches.NO_OFFSET, 1);
+                Unpooled.buffer(), producerId, (short) 0, isCommit, 0, firstOffset, 1);
         RecordBatches.setPosition(bytes, 0, 0, offset);
         return bytes;
     }

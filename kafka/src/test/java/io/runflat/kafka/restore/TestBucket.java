@@ -35,6 +35,7 @@ final class TestBucket implements BucketReader {
     final SimulationScheduler scheduler;
     final SimulatedObjectStore store;
     final NavigableMap<String, byte[]> objects;
+    String rejectedKey;
     private final RemoteStorage storage;
     private final RemoteLog log;
 
@@ -91,6 +92,9 @@ final class TestBucket implements BucketReader {
 
     @Override
     public void readRange(String key, long position, ByteBuffer target) throws ObjectStoreException {
+        if (key.equals(rejectedKey)) {
+            throw new ObjectStoreException(ObjectStoreException.Reason.MISCONFIGURED, key);
+        }
         byte[] object = objects.get(key);
         if (object == null || position + target.remaining() > object.length) {
             throw new ObjectStoreException(ObjectStoreException.Reason.NOT_FOUND, key);
