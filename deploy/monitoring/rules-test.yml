@@ -380,6 +380,18 @@ tests:
         eval_time: 30m
         exp_samples: [{labels: '{job="faulty",instance="b1",severity="critical"}', value: 1}]
 
+  - name: RunflatRemoteRequestsFail
+    interval: 1m
+    input_series:
+      - {series: 'runflat_remote_requests_total{job="healthy",instance="b1",operation="delete"}', values: '0+6x30'}
+      - {series: 'runflat_remote_failed_requests_total{job="healthy",instance="b1",operation="delete"}', values: '0+1x30'}
+      - {series: 'runflat_remote_requests_total{job="faulty",instance="b1",operation="delete"}', values: '0+6x30'}
+      - {series: 'runflat_remote_failed_requests_total{job="faulty",instance="b1",operation="delete"}', values: '0+6x30'}
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate) (ALERTS{alertname="RunflatRemoteRequestsFail", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{labels: '{job="faulty",instance="b1",operation="delete",severity="warning"}', value: 1}]
+
   - name: RunflatRemoteObjectDamaged
     interval: 1m
     input_series:

@@ -265,6 +265,14 @@ groups:
           summary: "{{ $labels.instance }} cannot use the object store, so it uploads nothing and its disks fill."
           description: "Its log names the cause and the remote.storage setting to check. Uploads catch up by themselves afterwards."
 
+      - alert: RunflatRemoteRequestsFail
+        expr: rate(runflat_remote_failed_requests_total[10m]) > 0.5 * rate(runflat_remote_requests_total[10m])
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Most {{ $labels.operation }} requests of {{ $labels.instance }} to the object store fail."
+          description: "Its log names the cause. Check the bucket's policy. Without list and delete requests, expired objects and deleted topics stay in the bucket."
+
       - alert: RunflatRemoteUploadsFallBehind
         expr: >-
           sum without (directory) (runflat_disk_usable_bytes) < 3 * 7200 * deriv(runflat_remote_upload_backlog_bytes[15m])
@@ -278,8 +286,8 @@ groups:
         expr: increase(runflat_remote_damaged_reads_total[15m]) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} found a missing or corrupt object. Consumers stop at its records."
-          description: "Its log names the object. Restore it from the bucket's versions or a backup, and remove any lifecycle rule that deletes objects."
+          summary: "{{ $labels.instance }} found a missing, corrupt or unreadable object. Consumers stop at its records."
+          description: "Its log names the object. Restore it from the bucket's versions or a backup, and remove any lifecycle rule that deletes or archives current objects."
 
       # A pass is paced to take at most 6.3 days, whatever the retention.
       - alert: RunflatScrubOverdue

@@ -52,7 +52,8 @@ class ObjectStoreIT {
             new SplittableRandom(1).nextBytes(bytes);
             store.putObject(
                             "topic-other/large",
-                            ByteBuffer.allocateDirect(bytes.length).put(bytes).flip())
+                            ByteBuffer.allocateDirect(bytes.length).put(bytes).flip(),
+                            ObjectStore.Priority.BACKGROUND)
                     .join();
             ByteBuffer target = ByteBuffer.allocateDirect(3 << 20);
             store.readRange("topic-other/large", 7, target, ObjectStore.Priority.FOREGROUND)
@@ -69,7 +70,7 @@ class ObjectStoreIT {
                     .toList();
             for (int start = 0; start < keys.size(); start += 20) {
                 keys.subList(start, start + 20).stream()
-                        .map(key -> store.putObject(key, ByteBuffer.allocate(1)))
+                        .map(key -> store.putObject(key, ByteBuffer.allocate(1), ObjectStore.Priority.BACKGROUND))
                         .toList()
                         .forEach(CompletableFuture::join);
             }

@@ -13,11 +13,12 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Runs the requests of a blocking store on separate thread pools for clients' reads, uploads and garbage collection.
- * The callers' memory limits bound the queues. An idle store has no thread.
+ * Runs the requests of a blocking store on separate thread pools for clients' reads, the catalog, uploads and garbage
+ * collection. The callers' memory limits bound the queues. An idle store has no thread.
  */
 public final class PooledObjectStore implements ObjectStore, AutoCloseable {
     private static final int READ_THREAD_COUNT = 32;
+    private static final int CONTROL_THREAD_COUNT = 4;
     private static final int UPLOAD_THREAD_COUNT = 16;
     private static final int COLLECTION_THREAD_COUNT = 4;
     private static final long THREAD_IDLE_TIMEOUT_MS = 60_000;
@@ -33,6 +34,7 @@ public final class PooledObjectStore implements ObjectStore, AutoCloseable {
 
     private final BlockingObjectStore store;
     private final ExecutorService readPool = createThreadPool("remote-read-", READ_THREAD_COUNT);
+    private final ExecutorService controlPool = createThreadPool("remote-control-", CONTROL_THREAD_COUNT);
     private final ExecutorService uploadPool = createThreadPool("remote-upload-", UPLOAD_THREAD_COUNT);
     private final ExecutorService collectionPool = createThreadPool("remote-collection-", COLLECTION_THREAD_COUNT);
 
@@ -54,15 +56,13 @@ public final class PooledObjectStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> putObject(String key, ByteBuffer data) {
-        return submitCommand(uploadPool, () -> store.putObject(key, data.duplicate()));
+    public CompletableFuture<Void> putObject(String key, ByteBuffer data, Priority priority) {
+        return submitCommand(selectPool(priority), () -> store.putObject(key, data.duplicate()));
     }
 
     @Override
     public CompletableFuture<Void> readRange(String key, long position, ByteBuffer target, Priority priority) {
-        return submitCommand(
-                priority == Priority.FOREGROUND ? readPool : uploadPool,
-                () -> store.readRange(key, position, target.duplicate()));
+        return submitCommand(selectPool(priority), () -> store.readRange(key, position, target.duplicate()));
     }
 
     @Override
@@ -73,6 +73,14 @@ public final class PooledObjectStore implements ObjectStore, AutoCloseable {
     @Override
     public CompletableFuture<Void> deleteObjects(List<String> keys) {
         return submitCommand(collectionPool, () -> store.deleteObjects(keys));
+    }
+
+    private ExecutorService selectPool(Priority priority) {
+        return switch (priority) {
+            case FOREGROUND -> readPool;
+            case CONTROL -> controlPool;
+            case BACKGROUND -> uploadPool;
+        };
     }
 
     private static CompletableFuture<Void> submitCommand(ExecutorService pool, Command command) {
@@ -104,7 +112,7 @@ public final class PooledObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public void close() {
-        List.of(readPool, uploadPool, collectionPool).forEach(ExecutorService::shutdown);
+        List.of(readPool, controlPool, uploadPool, collectionPool).forEach(ExecutorService::shutdown);
         store.close();
     }
 }

@@ -7,6 +7,7 @@ import io.runflat.common.store.ObjectStoreException;
 import io.runflat.common.store.ObjectStoreException.Reason;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +32,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * A bucket of an S3-compatible service. It connects only to the configured endpoint: every default of the SDK that
@@ -109,8 +111,18 @@ public final class S3ObjectStore implements BlockingObjectStore {
         sendRequest(s3 -> s3.putObject(
                 request -> request.bucket(location.bucket())
                         .key(location.prefix() + key)
+                        // A bucket with Object Lock rejects a PUT without a checksum.
+                        .contentMD5(computeMd5(data))
                         .overrideConfiguration(override -> override.apiCallTimeout(computeTimeout(data))),
                 body));
+    }
+
+    private static String computeMd5(ByteBuffer data) {
+        try {
+            return Md5Utils.md5AsBase64(new ByteBufInputStream(Unpooled.wrappedBuffer(data)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override
@@ -238,7 +250,7 @@ public final class S3ObjectStore implements BlockingObjectStore {
                                 + " are rejected for bucket " + location.bucket() + " of remote.storage.url: " + error);
             default ->
                 new ObjectStoreException(
-                        Reason.UNAVAILABLE,
+                        statusCode == 403 || errorCode.startsWith("KMS") ? Reason.MISCONFIGURED : Reason.UNAVAILABLE,
                         "remote.storage.endpoint=" + location.endpoint() + " responded with " + error);
         };
     }

@@ -76,6 +76,8 @@ class S3ObjectStoreTest {
         "404, NoSuchBucket, MISCONFIGURED, remote.storage.url",
         "403, SignatureDoesNotMatch, MISCONFIGURED, remote.storage.credentials.file",
         "400, AuthorizationHeaderMalformed, MISCONFIGURED, remote.storage.region",
+        "403, InvalidObjectState, MISCONFIGURED, InvalidObjectState",
+        "400, KMS.DisabledException, MISCONFIGURED, KMSDisabledException",
         "503, SlowDown, UNAVAILABLE, remote.storage.endpoint",
         "404, PageOfAProxy, UNAVAILABLE, remote.storage.endpoint"
     })
@@ -110,6 +112,17 @@ class S3ObjectStoreTest {
         handler =
                 createHandler(200, "<DeleteResult><Error><Key>k</Key><Code>AccessDenied</Code></Error></DeleteResult>");
         assertThatThrownBy(() -> store.deleteObjects(List.of("k"))).hasMessageContaining("AccessDenied");
+    }
+
+    @Test
+    void sendsTheChecksumThatObjectLockRequires() throws ObjectStoreException {
+        List<String> checksums = new CopyOnWriteArrayList<>();
+        handler = exchange -> {
+            checksums.add(exchange.getRequestHeaders().getFirst("Content-MD5"));
+            createHandler(200, "").handle(exchange);
+        };
+        store.putObject("key", ByteBuffer.wrap(new byte[] {'a', 'b', 'c'}));
+        assertThat(checksums).containsExactly("kAFQmDzST7DWlj99KOF/cg==");
     }
 
     @Test

@@ -1,7 +1,7 @@
 package io.runflat.placement;
 
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.common.DirectoryHealth;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import java.util.Comparator;
 import java.util.List;
@@ -160,7 +160,9 @@ public final class DirectoryPlanner {
         PlannedBroker broker = model.getBroker(directory.brokerId);
         // An older cluster version cannot record that the removed replica must return.
         if (model.input.image().clusterVersion() < ClusterVersion.BALANCING
-                || !broker.destination || !broker.info.isHealthy(directory.id) || !hasHealthyPeers(partition, broker.id)) {
+                || !broker.destination
+                || !broker.info.isHealthy(directory.id)
+                || !hasHealthyPeers(partition, broker.id)) {
             return false;
         }
         boolean canSpareReplica = canSpareReplica(partition.info);

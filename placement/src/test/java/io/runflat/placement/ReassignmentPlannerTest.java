@@ -227,24 +227,33 @@ class ReassignmentPlannerTest {
                 .containsExactly(List.of(4, 1, 2));
     }
 
-    /** With four brokers, a temporary one would hold the replica. */
     @ParameterizedTest
-    @CsvSource({"3, 3, false", "4, 3, false", "3, 4, true", "4, 4, true"})
-    void rebalanceRelocatesOnlyAtAClusterVersionThatRecordsTheReturn(
-            int brokerCount, int clusterVersion, boolean isRelocationExpected) {
+    @CsvSource({"3, false", "4, true"})
+    void rebalanceRelocatesOnlyAtAClusterVersionThatRecordsTheReturn(int clusterVersion, boolean isRelocationExpected) {
         state.applyRecord(new MetadataRecord.ClusterVersionChange(clusterVersion));
-        createCluster(brokerCount, 0);
+        createCluster(3, 0);
         for (int index = 0; index < 12; index++) {
-            List<Integer> replicas = IntStream.range(index, index + 3).mapToObj(id -> id % brokerCount).toList();
-            putPartition(index, replicas, List.of(), List.of(), replicas.stream().map(id -> new DirectoryId(id + 1L)).toList());
+            List<Integer> replicas =
+                    IntStream.range(index, index + 3).mapToObj(id -> id % 3).toList();
+            putPartition(
+                    index,
+                    replicas,
+                    List.of(),
+                    List.of(),
+                    replicas.stream().map(id -> new DirectoryId(id + 1L)).toList());
         }
-        addBroker(0, false, Stream.of(1, 100)
-                .map(id -> new BrokerInfo.Directory(new DirectoryId(id), DirectoryHealth.HEALTHY, 0, null))
-                .toList());
+        addBroker(
+                0,
+                false,
+                Stream.of(1, 100)
+                        .map(id -> new BrokerInfo.Directory(new DirectoryId(id), DirectoryHealth.HEALTHY, 0, null))
+                        .toList());
 
         List<Move> moves = ReassignmentPlanner.planRebalance(state.createImage(1), WIDTH, Set.of());
 
-        assertThat(moves.stream().anyMatch(move -> !move.targetReplicas().containsAll(move.directoryIds().keySet())))
+        assertThat(moves.stream()
+                        .anyMatch(move -> !move.targetReplicas()
+                                .containsAll(move.directoryIds().keySet())))
                 .isEqualTo(isRelocationExpected);
     }
 

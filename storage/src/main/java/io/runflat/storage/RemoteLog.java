@@ -51,9 +51,9 @@ public interface RemoteLog {
 
     /**
      * Passes a new upload to {@code callback} once the broker's upload memory has room for it. Uploads start in call
-     * order.
+     * order. If the object of {@code previous} cannot be linked now, the upload is full from its start.
      *
-     * @param previous the replica's head, or null
+     * @param previous the replica's head, or null if it has none above its log start
      * @param baseOffset the end of {@code previous} or the replica's log start, whichever is higher
      * @param expectedBytes an estimate of the size of the batches that are ready for upload
      */

@@ -21,7 +21,7 @@ public interface RemoteLogStore {
      */
     RemoteLog openLog(PartitionId partitionId, Runnable readListener);
 
-    /** Whether the latest requests have succeeded. A caller may then prefer the store to a peer. */
+    /** Whether the latest probe has succeeded. A caller may then prefer the store to a peer. */
     boolean isAvailable();
 
     /** Like {@link #isAvailable}, but false already while the reads of clients stall, before one has timed out. */

@@ -1,8 +1,5 @@
 package io.runflat.cli.operator;
 
-import io.runflat.metadata.TopicInfo;
-import java.util.Arrays;
-import java.util.ArrayList;
 import static io.runflat.cli.operator.OperatorCommand.printItems;
 import static io.runflat.cli.operator.OperatorCommand.printTable;
 
@@ -12,6 +9,7 @@ import io.runflat.control.protocol.DescribeQuorumRequest.ElectionStatus;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.status.BrokerStatus;
 import io.runflat.server.status.BrokerSummary;
 import io.runflat.server.status.ClusterAssessment;
@@ -20,6 +18,8 @@ import io.runflat.server.status.ControllerSummary;
 import io.runflat.server.status.NamedPartition;
 import io.runflat.server.status.NamedPartition.Summary;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -90,18 +90,26 @@ record ClusterReport(
                 state.quorum().balancer());
     }
 
-    /** Returns the partitions with a lower replication factor than another one of their topic, which may be deliberate. */
+    /**
+     * Returns the partitions with a lower replication factor than another one of their topic, which may be deliberate.
+     */
     private static List<NamedPartition> listReducedReplication(ClusterImage image) {
         List<NamedPartition> reduced = new ArrayList<>();
         for (TopicInfo topic : image.topicsByName().values()) {
             int[] factors = new int[topic.partitions().size()];
-            Arrays.setAll(factors, index -> image.placements()
-                    .getReplicationFactor(new PartitionId(topic.id(), index), topic.partitions().get(index)));
+            Arrays.setAll(
+                    factors,
+                    index -> image.placements()
+                            .getReplicationFactor(
+                                    new PartitionId(topic.id(), index),
+                                    topic.partitions().get(index)));
             int maxFactor = Arrays.stream(factors).max().orElse(0);
             for (int index = 0; index < factors.length; index++) {
                 if (factors[index] < maxFactor) {
                     reduced.add(new NamedPartition(
-                            topic.name(), new PartitionId(topic.id(), index), topic.partitions().get(index)));
+                            topic.name(),
+                            new PartitionId(topic.id(), index),
+                            topic.partitions().get(index)));
                 }
             }
         }
@@ -190,7 +198,10 @@ record ClusterReport(
         printPartitions(output, "Damaged", damagedPartitions);
         printPartitions(output, "Reassigning", reassigningPartitions);
         printPartitions(output, "With substitutes", substitutedPartitions);
-        printPartitions(output, "With fewer replicas than others of their topic, until they are reassigned", reducedReplicationPartitions);
+        printPartitions(
+                output,
+                "With fewer replicas than others of their topic, until they are reassigned",
+                reducedReplicationPartitions);
         BackfillReport.printReports(output, backfills);
     }
 

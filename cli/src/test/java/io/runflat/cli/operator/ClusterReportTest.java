@@ -1,7 +1,5 @@
 package io.runflat.cli.operator;
 
-import io.runflat.metadata.PartitionInfo;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
@@ -14,6 +12,7 @@ import io.runflat.control.protocol.DescribeQuorumRequest;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.Impairment;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.status.BackfillProgress;
@@ -116,7 +115,10 @@ class ClusterReportTest {
 
     @Test
     void listsAPartitionWithFewerReplicasThanTheOthersOfItsTopic() {
-        var topic = new TopicInfo(new TopicId(1, 1), "events", TopicConfig.DEFAULT,
+        var topic = new TopicInfo(
+                new TopicId(1, 1),
+                "events",
+                TopicConfig.DEFAULT,
                 List.of(createPartition(List.of(1, 2, 3)), createPartition(List.of(2, 3))));
         ClusterImage image = new ClusterImage(
                 1,
@@ -133,7 +135,8 @@ class ClusterReportTest {
     }
 
     private static PartitionInfo createPartition(List<Integer> replicas) {
-        List<DirectoryId> directories = replicas.stream().map(id -> new DirectoryId(id)).toList();
+        List<DirectoryId> directories =
+                replicas.stream().map(id -> new DirectoryId(id)).toList();
         return new PartitionInfo(
                 replicas, directories, List.of(), replicas, replicas.getFirst(), 0, 0, 2, 2, -1, false, -1, List.of());
     }

@@ -12,15 +12,17 @@ public interface ObjectStore {
     /** The most keys of one listing or deletion. */
     int MAX_KEY_COUNT = 1_000;
 
-    /** Reads of different priorities never wait for each other. */
+    /** Requests of different priorities never wait for each other. */
     enum Priority {
         /** A client waits for the result. */
         FOREGROUND,
+        /** Small requests that show the store's state or keep the catalog current. */
+        CONTROL,
         BACKGROUND
     }
 
     /** Atomically stores the remaining bytes of {@code data}, which must not change until the future completes. */
-    CompletableFuture<Void> putObject(String key, ByteBuffer data);
+    CompletableFuture<Void> putObject(String key, ByteBuffer data, Priority priority);
 
     /**
      * Fills the remaining bytes of {@code target} from {@code position} of the object, and leaves the position of

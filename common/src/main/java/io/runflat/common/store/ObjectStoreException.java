@@ -13,7 +13,9 @@ public final class ObjectStoreException extends IOException {
         NOT_FOUND,
         /** The object's content is not what was stored. */
         CORRUPT,
-        /** The store has rejected the bucket or the credentials. The message names the setting. */
+        /** The store refuses to return this object, although it returns others: it may be archived or encrypted. */
+        UNREADABLE,
+        /** The store has rejected the request, usually for its bucket or credentials. The message names the setting. */
         MISCONFIGURED,
         /** A timeout, throttling or any other failure, which implies nothing about the object. */
         UNAVAILABLE
@@ -41,7 +43,7 @@ public final class ObjectStoreException extends IOException {
 
     /** Whether the store has responded, with something other than the object. */
     public boolean isDamage() {
-        return reason == Reason.NOT_FOUND || reason == Reason.CORRUPT;
+        return reason == Reason.NOT_FOUND || reason == Reason.CORRUPT || reason == Reason.UNREADABLE;
     }
 
     public Reason getReason() {

@@ -120,7 +120,8 @@ final class DirectoryMoves {
         if (state.getClusterVersion() < ClusterVersion.BALANCING) {
             checkState(
                     move.targetReplicas().containsAll(move.directoryIds().keySet()),
-                    "The cluster version cannot record the relocation of move=%s", move);
+                    "The cluster version cannot record the relocation of move=%s",
+                    move);
             return;
         }
         // A running reassignment may raise the factor, and its cancellation must lower it again.

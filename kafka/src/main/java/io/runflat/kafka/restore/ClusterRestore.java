@@ -150,7 +150,9 @@ public final class ClusterRestore {
                             topicsById.get(offset.partitionId().topicId());
                     PartitionCopy copy = copies.get(offset.partitionId());
                     // A negative offset is no position, so the group starts at its auto.offset.reset.
-                    if (topic != null && offset.partitionId().index() < topic.partitionCount() && offset.offset() >= 0) {
+                    if (topic != null
+                            && offset.partitionId().index() < topic.partitionCount()
+                            && offset.offset() >= 0) {
                         offsets.put(
                                 new TopicPartition(
                                         topic.name(), offset.partitionId().index()),

@@ -29,10 +29,10 @@ import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Timer;
 import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,9 +85,12 @@ final class LeaderClient implements PartitionWriter.BatchSender, AutoCloseable {
     @Override
     public ProducerIdAndEpoch getProducerId() throws IOException {
         if (producer == null) {
-            var response = (InitProducerIdResponse) sendRequest(() -> new InitProducerIdRequest.Builder(
-                    new InitProducerIdRequestData().setTransactionalId(null).setTransactionTimeoutMs(Integer.MAX_VALUE)));
-            producer = new ProducerIdAndEpoch(response.data().producerId(), response.data().producerEpoch());
+            var response = (InitProducerIdResponse)
+                    sendRequest(() -> new InitProducerIdRequest.Builder(new InitProducerIdRequestData()
+                            .setTransactionalId(null)
+                            .setTransactionTimeoutMs(Integer.MAX_VALUE)));
+            producer = new ProducerIdAndEpoch(
+                    response.data().producerId(), response.data().producerEpoch());
         }
         return producer;
     }
@@ -95,7 +98,13 @@ final class LeaderClient implements PartitionWriter.BatchSender, AutoCloseable {
     @Override
     public void sendBatch(MemoryRecords batch, long expectedOffset) throws IOException {
         var response = (ProduceResponse) sendRequest(() -> createProduceRequest(batch));
-        long offset = response.data().responses().iterator().next().partitionResponses().getFirst().baseOffset();
+        long offset = response.data()
+                .responses()
+                .iterator()
+                .next()
+                .partitionResponses()
+                .getFirst()
+                .baseOffset();
         if (offset != expectedOffset) {
             throw new IOException("Another client has written to %s: a record got offset %d instead of %d"
                     .formatted(partition, offset, expectedOffset));
@@ -109,7 +118,8 @@ final class LeaderClient implements PartitionWriter.BatchSender, AutoCloseable {
                 .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
                         .setIndex(partition.partition())
                         .setRecords(batch)));
-        ProduceRequestData request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(requestTimeoutMs);
+        ProduceRequestData request =
+                new ProduceRequestData().setAcks((short) -1).setTimeoutMs(requestTimeoutMs);
         request.topicData().add(topic);
         return ProduceRequest.builder(request);
     }
@@ -127,7 +137,8 @@ final class LeaderClient implements PartitionWriter.BatchSender, AutoCloseable {
                 }
                 var request = client.newClientRequest(
                         leader.idString(), createRequest.get(), TIME.milliseconds(), /* expectResponse= */ true);
-                response = NetworkClientUtils.sendAndReceive(client, request, TIME).responseBody();
+                response =
+                        NetworkClientUtils.sendAndReceive(client, request, TIME).responseBody();
             } catch (IOException e) {
                 failure = String.valueOf(e.getMessage());
                 continue;

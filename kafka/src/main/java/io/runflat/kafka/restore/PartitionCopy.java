@@ -1,7 +1,5 @@
 package io.runflat.kafka.restore;
 
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import java.io.InputStream;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
@@ -13,6 +11,7 @@ import io.runflat.replication.catalog.ReplicaCatalog;
 import io.runflat.storage.ObjectKey;
 import io.runflat.storage.remote.StoredObject;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,8 +21,8 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /**

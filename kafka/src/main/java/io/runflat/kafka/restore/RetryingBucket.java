@@ -1,12 +1,12 @@
 package io.runflat.kafka.restore;
 
-import org.jspecify.annotations.Nullable;
 import io.runflat.common.Clock;
 import io.runflat.common.store.ObjectStoreException;
 import io.runflat.storage.remote.BucketReader;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Repeats the requests that fail because the store is unavailable. Such a failure never counts as damage. */
 final class RetryingBucket implements BucketReader {

@@ -164,7 +164,12 @@ final class SourceCluster {
         String newName = "lost-" + topic.id();
         problems.accept("The name of the topic " + topic.name() + " that the metadata has lost: it is now " + newName);
         return new TopicCatalog.Topic(
-                topic.id(), newName, topic.partitionCount(), topic.replicationFactor(), topic.settings(), topic.tieredPartitions());
+                topic.id(),
+                newName,
+                topic.partitionCount(),
+                topic.replicationFactor(),
+                topic.settings(),
+                topic.tieredPartitions());
     }
 
     private void reportUnlistedTopics(Set<String> deletedIds) throws IOException {

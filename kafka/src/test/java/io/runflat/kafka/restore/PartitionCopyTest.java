@@ -1,10 +1,5 @@
 package io.runflat.kafka.restore;
 
-import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
-import org.apache.kafka.common.header.internals.RecordHeader;
-import org.apache.kafka.common.header.Header;
-import java.util.stream.Stream;
 import static io.runflat.kafka.restore.TestBucket.PARTITION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -36,9 +31,14 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -107,7 +107,8 @@ class PartitionCopyTest {
             if (producerId != NO_PRODUCER && random.nextInt(3) == 0) {
                 boolean isCommit = random.nextBoolean();
                 List<Long> decided = openOffsets.remove(producerId);
-                log.add(createMarker(offset, producerId, isCommit, decided == null ? ControlBatches.NO_OFFSET : decided.getFirst()));
+                log.add(createMarker(
+                        offset, producerId, isCommit, decided == null ? ControlBatches.NO_OFFSET : decided.getFirst()));
                 committed.addAll(isCommit && decided != null ? decided : List.of());
             } else {
                 long endOffset = offset + random.nextInt(1, 5);
@@ -135,7 +136,8 @@ class PartitionCopyTest {
     @Test
     void laterCommitDoesNotDecideATransactionWhoseAbortIsMissing() throws IOException {
         bucket.uploadBatches(List.of(createBatch(0, 0, 2, 5), createBatch(0, 2, 3, NO_PRODUCER)), 0, 0);
-        bucket.uploadBatches(List.of(createBatch(0, 4, 6, 5), createMarker(6, 5, true, 4), createBatch(0, 7, 8, 5)), 0, 0);
+        bucket.uploadBatches(
+                List.of(createBatch(0, 4, 6, 5), createMarker(6, 5, true, 4), createBatch(0, 7, 8, 5)), 0, 0);
         bucket.uploadLostRange(new OffsetRange(8, 10));
         storeReplica(0, new LogPosition(0, 12));
 
@@ -172,9 +174,9 @@ class PartitionCopyTest {
     @Test
     void keepsTheBytesOfAHeaderKeyAndAMissingTimestamp() throws IOException {
         Header[] headers = {new RecordHeader("?", null)};
-        ByteBuf batch = Unpooled.wrappedBuffer(MemoryRecords.withRecords(
-                        Compression.NONE, new SimpleRecord(-1, null, new byte[Long.BYTES], headers))
-                .buffer());
+        ByteBuf batch = Unpooled.wrappedBuffer(
+                MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(-1, null, new byte[Long.BYTES], headers))
+                        .buffer());
         batch.setByte(batch.writerIndex() - 2, 0xF6);
         RecordBatches.setPosition(batch, 0, 0, 0);
         RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, -1);
@@ -352,7 +354,9 @@ class PartitionCopyTest {
             @Override
             public void sendBatch(MemoryRecords batch, long expectedOffset) {
                 batch.firstBatch().ensureValid();
-                assertThat(batch.firstBatch().baseSequence()).isEqualTo(expectedOffset).isEqualTo(values.size());
+                assertThat(batch.firstBatch().baseSequence())
+                        .isEqualTo(expectedOffset)
+                        .isEqualTo(values.size());
                 for (Record record : batch.records()) {
                     assertThat(expectedOffset + record.offset()).isEqualTo(values.size());
                     values.add(record.value().getLong());
@@ -407,8 +411,8 @@ class PartitionCopyTest {
     }
 
     private static ByteBuf createMarker(long offset, long producerId, boolean isCommit, long firstOffset) {
-        ByteBuf bytes = ControlBatches.writeBatch(
-                Unpooled.buffer(), producerId, (short) 0, isCommit, 0, firstOffset, 1);
+        ByteBuf bytes =
+                ControlBatches.writeBatch(Unpooled.buffer(), producerId, (short) 0, isCommit, 0, firstOffset, 1);
         RecordBatches.setPosition(bytes, 0, 0, offset);
         return bytes;
     }

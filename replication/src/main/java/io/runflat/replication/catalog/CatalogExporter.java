@@ -132,12 +132,31 @@ public final class CatalogExporter {
                                 .map(TopicCatalog::describeTopic)
                                 .toList(),
                         storage.getWorkers())
+                .thenCompose(topics -> addLostPartitions(topics, image))
                 .thenComposeAsync(
                         topics -> !isDue && topics.equals(exportedTopics)
                                 ? UNCHANGED
                                 : storeTopics(new TopicCatalog(timeMs, topics), image.version(), nowMs),
                         storage.getWorkers())
                 .thenRun(() -> comparedImageVersion = image.version());
+    }
+
+    /**
+     * After an accepted loss of metadata, only the stored catalog names the partitions that the lost part had added.
+     */
+    private CompletableFuture<List<TopicCatalog.Topic>> addLostPartitions(
+            List<TopicCatalog.Topic> topics, ClusterImage image) {
+        if (!retainsUnassignedLogs(image)) {
+            return CompletableFuture.completedFuture(topics);
+        }
+        return VersionedObjects.loadLatest(storage, TopicCatalog.PREFIX, TopicCatalog.CODEC::decode)
+                .thenApply(stored -> stored.map(catalog -> catalog.addLostPartitions(
+                                topics, image.remoteStorage().deletedTopicIds()))
+                        .orElse(topics));
+    }
+
+    private static boolean retainsUnassignedLogs(ClusterImage image) {
+        return image.brokers().keySet().stream().anyMatch(image.overrides()::retainsUnassignedLogs);
     }
 
     private boolean isTopicExporter(ClusterImage image) {
@@ -182,14 +201,13 @@ public final class CatalogExporter {
     private CompletableFuture<ReplicaCatalog> loadExportedReplicas() {
         return exportedReplicas != null
                 ? CompletableFuture.completedFuture(exportedReplicas)
-                : VersionedObjects.loadLatest(storage.getClient(), formatReplicaPrefix())
-                        .thenApplyAsync(
-                                value -> value == null ? ReplicaCatalog.EMPTY : ReplicaCatalog.CODEC.decode(value),
-                                storage.getWorkers());
+                : VersionedObjects.loadLatest(storage, formatReplicaPrefix(), ReplicaCatalog.CODEC::decode)
+                        .thenApply(stored -> stored.orElse(ReplicaCatalog.EMPTY));
     }
 
     private CompletableFuture<Void> storeReplicas(ReplicaCatalog current, ReplicaCatalog earlier, ClusterImage image) {
-        ReplicaCatalog merged = current.mergeEarlier(earlier, id -> isHosted(image, id));
+        boolean retainsAll = retainsUnassignedLogs(image);
+        ReplicaCatalog merged = current.mergeEarlier(earlier, id -> retainsAll || isHosted(image, id));
         // A restarted broker has registered, so its image is newer.
         Version version = new Version(image.version(), replicaExportCount++);
         return (merged.equals(earlier)
@@ -231,7 +249,11 @@ public final class CatalogExporter {
         for (int index = 0; topic != null && index < topic.partitions().size(); index++) {
             PartitionId partitionId = new PartitionId(topic.id(), index);
             if (topic.partitions().get(index).leader() == brokerId) {
-                exported = exported.thenCompose(_ -> exportOffsetsPartition(partitionId, onCurrent));
+                // A failure ends the sequence's result, but not the exports of the other partitions.
+                exported = CompletableFuture.allOf(
+                        exported,
+                        exported.exceptionally(_ -> null)
+                                .thenCompose(_ -> exportOffsetsPartition(partitionId, onCurrent)));
             }
         }
         return exported;

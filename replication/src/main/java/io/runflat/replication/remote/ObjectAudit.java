@@ -7,12 +7,15 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RemoteHead;
 import io.runflat.storage.RemoteLog;
 import java.util.Objects;
+import java.util.SplittableRandom;
 
 /**
  * Lists a leader's objects once per sweep interval, so that a missing one is reported before a consumer needs it. Owned
  * by the shard's event loop, for one leader epoch.
  */
 final class ObjectAudit {
+    private static final int RETRIES_PER_INTERVAL = 100;
+
     private final ShardContext shard;
     private final PartitionLog log;
     private final RemoteLog remoteLog;
@@ -32,7 +35,9 @@ final class ObjectAudit {
         this.intervalMs = Objects.requireNonNull(shard.findRemoteStore())
                 .getCollectionTimes()
                 .sweepIntervalMs();
-        this.nextTimeMs = shard.getTimeMs() + intervalMs;
+        // A leadership may be shorter than the interval.
+        long seed = Objects.hash(replica.getId(), replica.getInfo().leaderEpoch());
+        this.nextTimeMs = shard.getTimeMs() + new SplittableRandom(seed).nextLong(intervalMs);
     }
 
     void stop() {
@@ -47,7 +52,7 @@ final class ObjectAudit {
         nextTimeMs = Long.MAX_VALUE;
         coveredOffset = log.getStartOffset();
         remoteLog.sweepObjects(this::recordKey, hasSucceeded -> {
-            nextTimeMs = shard.getTimeMs() + intervalMs;
+            nextTimeMs = shard.getTimeMs() + (hasSucceeded ? intervalMs : intervalMs / RETRIES_PER_INTERVAL);
             if (hasSucceeded
                     && !isStopped
                     && log.getStartOffset() <= coveredOffset

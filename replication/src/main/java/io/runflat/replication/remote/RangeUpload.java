@@ -67,14 +67,16 @@ final class RangeUpload {
     }
 
     void start(RemoteLog remoteLog, long expectedBytes) {
-        remoteLog.startUpload(previousHead, range.startOffset(), leaderEpoch, expectedBytes, started -> {
-            upload = started;
-            if (aborted) {
-                started.abortUpload();
-            } else {
-                readNextPiece(started);
-            }
-        });
+        boolean hasPredecessor = previousHead != null && previousHead.getEndOffset() > logStartOffset;
+        remoteLog.startUpload(
+                hasPredecessor ? previousHead : null, range.startOffset(), leaderEpoch, expectedBytes, started -> {
+                    upload = started;
+                    if (aborted) {
+                        started.abortUpload();
+                    } else {
+                        readNextPiece(started);
+                    }
+                });
     }
 
     /** Returns whether the log start has since passed the previous object, whose footer may then never be readable. */

@@ -101,7 +101,7 @@ public final class RemoteStoreManager implements MetadataListener {
                             loop,
                             _ -> endRequest(null)),
                     this::endRequest);
-        } else if (image.remoteStorage().storeId() != null && (nowMs >= probeTimeMs || !client.isAvailable())) {
+        } else if (image.remoteStorage().storeId() != null && (nowMs >= probeTimeMs || client.needsProbe())) {
             isRequestRunning = true;
             probeTimeMs = nowMs + PROBE_INTERVAL_MS;
             StoreClient.continueOnLoop(client.probeStore(), loop, _ -> endRequest(null), this::endRequest);

@@ -3,6 +3,7 @@ package io.runflat.replication.remote;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.TopicId;
+import io.runflat.common.store.ObjectStore;
 import io.runflat.control.protocol.ReportRemoteStoreRequest;
 import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.ClusterImage;
@@ -80,7 +81,7 @@ final class TopicSweeper {
     private void storeTombstones(long storeId, List<TopicId> topicIds) {
         isStoringTombstones = true;
         StoreClient client = storage.getClient();
-        CompletableFuture<Void> stored = client.verifyIdentity();
+        CompletableFuture<Void> stored = client.verifyIdentity(ObjectStore.Priority.CONTROL);
         for (TopicId topicId : topicIds) {
             stored = stored.thenCompose(_ -> client.putMarker(StoreClient.TOMBSTONE_PREFIX + topicId));
         }

@@ -145,8 +145,11 @@ class RemoteStoreManagerTest implements ControllerChannel {
         store.setCondition(Condition.DOWN);
         CompletableFuture<Void> put = storage.getClient().putMarker("key");
         scheduler.runUntil(put::isCompletedExceptionally, 1_000);
+        assertThat(storage.getClient().isAvailable())
+                .as("before a probe has failed")
+                .isTrue();
+        scheduler.runUntil(() -> !storage.getClient().isAvailable(), 2_000);
         store.setCondition(Condition.HEALTHY);
-        assertThat(storage.getClient().isAvailable()).isFalse();
         scheduler.runUntil(storage.getClient()::isAvailable, 2_000);
     }
 }

@@ -145,14 +145,14 @@ enum Metric {
     BACKFILL_REMAINING_BYTES(BROKER, GAUGE, "What those replicas have yet to copy."),
     BACKFILL_BYTES_PER_SECOND(BROKER, GAUGE, "How fast the remaining bytes fell in the last 30 s."),
     BACKFILL_REMAINING_SECONDS(BROKER, GAUGE, "The time left at that rate. Infinite while nothing is copied."),
-    REMOTE_STORE_AVAILABLE(
-            BROKER, GAUGE, "1 if the object store is the cluster's, and its latest GET and PUT succeeded."),
+    REMOTE_STORE_AVAILABLE(BROKER, GAUGE, "1 if the object store is the cluster's, and its latest probe succeeded."),
     REMOTE_UPLOAD_BACKLOG_BYTES(BROKER, GAUGE, "Committed batches of led tiered partitions that no object has yet."),
     REMOTE_REQUESTS_TOTAL(
             BROKER, COUNTER, "Requests to the object store: `put`, `get`, `list` or `delete`.", "operation"),
     REMOTE_FAILED_REQUESTS_TOTAL(BROKER, COUNTER, "Those that failed.", "operation"),
     REMOTE_TRANSFERRED_BYTES_TOTAL(BROKER, COUNTER, "Their bytes. Each upload is also read back.", "operation"),
-    REMOTE_DAMAGED_READS_TOTAL(BROKER, COUNTER, "Reads and daily listings that found an object missing or corrupt."),
+    REMOTE_DAMAGED_READS_TOTAL(
+            BROKER, COUNTER, "Reads and daily listings that found an object missing, corrupt or unreadable."),
     REMOTE_MEMORY_BYTES(BROKER, GAUGE, "Memory that is reserved for `reads` and `uploads`.", "use"),
     COMPACTION_PASSES_TOTAL(
             BROKER,

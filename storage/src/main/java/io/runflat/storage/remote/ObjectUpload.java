@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class ObjectUpload implements RemoteUpload {
     private static final long MIN_RETRY_DELAY_MS = 100;
     private static final long MAX_RETRY_DELAY_MS = 5_000;
+    private static final long UNLINKED_RETRY_DELAY_MS = 1_000;
 
     /** No group of links reaches this level, so none replaces such a link. */
     private static final int UNGROUPED_LEVEL = Integer.MAX_VALUE;
@@ -71,7 +72,26 @@ final class ObjectUpload implements RemoteUpload {
         RemoteConfig config = reader.storage.config;
         long targetBytes = Math.min(Math.max(0, expectedBytes) / 8 * 9 + config.chunkBytes(), config.objectBytes());
         ObjectUpload upload = new ObjectUpload(reader, previous, baseOffset, uploaderEpoch, targetBytes);
-        reader.storage.uploadMemory.reserveUnits(upload.getReservedBytes(), reader.loop, () -> callback.accept(upload));
+        Runnable reserveMemory = () -> reader.storage.uploadMemory.reserveUnits(
+                upload.getReservedBytes(), reader.loop, () -> callback.accept(upload));
+        if (previous == null || previous.getEndOffset() < baseOffset) {
+            reserveMemory.run();
+            return;
+        }
+        // The memory is the whole broker's, so an upload that cannot link its predecessor must not hold any.
+        reader.locateOffset(previous.entry(), baseOffset - 1, _ -> reserveMemory.run(), failure -> {
+            if (canLinkWithoutFooter(previous.entry(), failure)) {
+                reserveMemory.run();
+            } else {
+                var full = new ObjectUpload(reader, previous, baseOffset, uploaderEpoch, /* targetBytes= */ 0);
+                reader.loop.scheduleMs(UNLINKED_RETRY_DELAY_MS, () -> callback.accept(full));
+            }
+        });
+    }
+
+    /** One damaged object must not stop the uploads. Its link leads to the earlier ones once it is restored. */
+    private static boolean canLinkWithoutFooter(ManifestEntry head, ObjectStoreException failure) {
+        return failure.isDamage() && !head.isTruncated();
     }
 
     /** The object exists beside its input, and then beside the copy that is read back. */
@@ -159,9 +179,7 @@ final class ObjectUpload implements RemoteUpload {
                                     .toList());
                 }),
                 failure -> {
-                    if (failure.isDamage() && !head.isTruncated()) {
-                        // One damaged object must not stop the uploads. The link leads to the earlier ones once it is
-                        // restored.
+                    if (canLinkWithoutFooter(head, failure)) {
                         runStep(() -> callback.accept(List.of(new Footer.Link(head, UNGROUPED_LEVEL))));
                     } else {
                         scheduleRetry(() -> findLinks(logStartOffset, callback));
@@ -195,12 +213,27 @@ final class ObjectUpload implements RemoteUpload {
     /** The identity check keeps the peers from evicting records that only another store has. */
     private void storeObject(ObjectEncoder.Result encoded, Runnable onVerified) {
         String name = StoreClient.formatKey(reader.partitionId, encoded.entry().key());
-        CompletableFuture<Void> verified = storage.client
-                .verifyIdentity()
-                .thenCompose(_ -> storage.client.putObject(name, encoded.data().nioBuffer()))
-                .thenCompose(_ -> verifyObject(name, encoded.data()));
+        CompletableFuture<Void> stored = storage.client
+                .verifyIdentity(ObjectStore.Priority.BACKGROUND)
+                .thenCompose(_ ->
+                        storage.client.putObject(name, encoded.data().nioBuffer(), ObjectStore.Priority.BACKGROUND));
         StoreClient.continueOnLoop(
-                verified, loop, _ -> runStep(onVerified), _ -> scheduleRetry(() -> storeObject(encoded, onVerified)));
+                stored,
+                loop,
+                _ -> runStep(() -> readBackObject(name, encoded, onVerified)),
+                _ -> scheduleRetry(() -> storeObject(encoded, onVerified)));
+    }
+
+    /** Only a wrong object is stored again, so that a throttled store gets no more PUTs. */
+    private void readBackObject(String name, ObjectEncoder.Result encoded, Runnable onVerified) {
+        StoreClient.continueOnLoop(
+                verifyObject(name, encoded.data()),
+                loop,
+                _ -> runStep(onVerified),
+                failure -> scheduleRetry(
+                        failure.isDamage()
+                                ? () -> storeObject(encoded, onVerified)
+                                : () -> readBackObject(name, encoded, onVerified)));
     }
 
     private CompletableFuture<Void> verifyObject(String name, ByteBuf expected) {
@@ -227,7 +260,8 @@ final class ObjectUpload implements RemoteUpload {
 
     private void scheduleRetry(Runnable step) {
         CodeProbes.recordHit("storage.upload_retry");
-        runStep(() -> loop.scheduleMs(retryDelayMs, () -> runStep(step)));
+        long delayMs = retryDelayMs - Math.floorMod(storage.generateId(), retryDelayMs / 2);
+        runStep(() -> loop.scheduleMs(delayMs, () -> runStep(step)));
         retryDelayMs = Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS);
     }
 

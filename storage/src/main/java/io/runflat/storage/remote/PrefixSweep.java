@@ -1,6 +1,7 @@
 package io.runflat.storage.remote;
 
 import io.runflat.common.EventLoop;
+import io.runflat.common.store.ObjectStore;
 import io.runflat.storage.RemoteLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +44,10 @@ public final class PrefixSweep {
             Consumer<Boolean> callback) {
         PrefixSweep sweep = new PrefixSweep(storage, loop, prefix, rule, callback);
         storage.sweepSlots.reserveUnits(
-                1, loop, () -> sweep.continueAfter(storage.client.verifyIdentity(), _ -> sweep.listPage(prefix)));
+                1,
+                loop,
+                () -> sweep.continueAfter(
+                        storage.client.verifyIdentity(ObjectStore.Priority.BACKGROUND), _ -> sweep.listPage(prefix)));
     }
 
     private void listPage(String startAfterKey) {

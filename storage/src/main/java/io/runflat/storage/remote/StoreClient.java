@@ -56,8 +56,15 @@ public final class StoreClient {
     private final AtomicLong damageCount = new AtomicLong();
     private final Map<ObjectStoreException.Reason, Long> logTimesMs = new EnumMap<>(ObjectStoreException.Reason.class);
     private volatile @Nullable Cluster cluster;
+    /** Those whose latest request has failed, which the next probe repeats. */
     private final Set<Operation> failingOperations = ConcurrentHashMap.newKeySet();
-    private volatile boolean identityMatches = true;
+
+    /**
+     * Only requests for the identity object change it, so that one object's or one operation's failure is not taken for
+     * an outage.
+     */
+    private volatile boolean isAvailable = true;
+
     private int foregroundReadCount;
 
     /** When the last foreground read ended, or the first of the open ones started. */
@@ -107,20 +114,19 @@ public final class StoreClient {
     }
 
     /** Fails unless the store has the identity object that the metadata names. */
-    public CompletableFuture<Void> verifyIdentity() {
+    public CompletableFuture<Void> verifyIdentity(ObjectStore.Priority priority) {
         Cluster current = cluster;
         if (current == null || current.storeId() == null) {
             return createUnknownClusterFailure();
         }
         String key = formatIdentityKey(current.storeId());
-        return readMarker(key).handle((_, failure) -> {
+        return readMarker(key, priority).handle((_, failure) -> {
             ObjectStoreException exception = failure == null ? null : ObjectStoreException.unwrapFailure(failure);
             if (exception == null) {
-                identityMatches = true;
                 return null;
             }
             if (exception.getReason() == ObjectStoreException.Reason.NOT_FOUND) {
-                identityMatches = false;
+                isAvailable = false;
                 exception = new ObjectStoreException(
                         ObjectStoreException.Reason.MISCONFIGURED,
                         "remote.storage.url does not name the store of the other brokers: it lacks " + current.prefix()
@@ -131,36 +137,69 @@ public final class StoreClient {
         });
     }
 
-    /** Repeats each kind of request whose failure makes the store unavailable. */
+    /** Returns whether {@link #isAvailable} may be outdated. */
+    public boolean needsProbe() {
+        return !isAvailable || failingOperations.contains(Operation.GET) || failingOperations.contains(Operation.PUT);
+    }
+
+    /** Reads the identity object, and after a failed PUT also stores it again. Calls must not overlap. */
     public CompletableFuture<Void> probeStore() {
         Long storeId = Objects.requireNonNull(cluster).storeId();
-        return verifyIdentity()
+        return verifyIdentity(ObjectStore.Priority.CONTROL)
                 .thenCompose(_ -> storeId != null && failingOperations.contains(Operation.PUT)
                         ? putMarker(formatIdentityKey(storeId))
-                        : CompletableFuture.completedFuture(null));
+                        : CompletableFuture.completedFuture(null))
+                .whenComplete((_, failure) -> isAvailable = failure == null);
     }
 
     /** Stores an object whose existence is its only content, and reads it back. */
     public CompletableFuture<Void> putMarker(String key) {
-        return putObject(key, ByteBuffer.wrap(new byte[] {'\n'})).thenCompose(_ -> readMarker(key));
+        return putObject(key, ByteBuffer.wrap(new byte[] {'\n'}), ObjectStore.Priority.CONTROL)
+                .thenCompose(_ -> readMarker(key, ObjectStore.Priority.CONTROL));
     }
 
-    private CompletableFuture<Void> readMarker(String key) {
-        return readRange(key, 0, ByteBuffer.allocate(1), ObjectStore.Priority.BACKGROUND);
+    private CompletableFuture<Void> readMarker(String key, ObjectStore.Priority priority) {
+        return sendRead(key, 0, ByteBuffer.allocate(1), priority);
     }
 
-    CompletableFuture<Void> putObject(String key, ByteBuffer data) {
-        return sendRequest(Operation.PUT, data.remaining(), prefix -> store.putObject(prefix + key, data));
+    CompletableFuture<Void> putObject(String key, ByteBuffer data, ObjectStore.Priority priority) {
+        return sendRequest(Operation.PUT, data.remaining(), prefix -> store.putObject(prefix + key, data, priority));
     }
 
+    /** A rejection is the object's own failure if the store returns the identity object. */
     CompletableFuture<Void> readRange(String key, long position, ByteBuffer target, ObjectStore.Priority priority) {
-        CompletableFuture<Void> read = sendRequest(
-                Operation.GET, target.remaining(), prefix -> store.readRange(prefix + key, position, target, priority));
-        if (priority == ObjectStore.Priority.BACKGROUND) {
+        CompletableFuture<Void> read = sendRead(key, position, target, priority).exceptionallyCompose(failure -> {
+            ObjectStoreException exception = ObjectStoreException.unwrapFailure(failure);
+            if (exception.getReason() != ObjectStoreException.Reason.MISCONFIGURED) {
+                return CompletableFuture.failedFuture(exception);
+            }
+            // The second attempt shows that the rejection did not end before the identity was read.
+            return verifyIdentity(priority)
+                    .thenCompose(_ ->
+                            sendRead(key, position, target, priority).exceptionally(StoreClient::throwAsUnreadable));
+        });
+        if (priority != ObjectStore.Priority.FOREGROUND) {
             return read;
         }
         countForegroundReads(1);
         return read.whenComplete((_, _) -> countForegroundReads(-1));
+    }
+
+    private static Void throwAsUnreadable(Throwable failure) {
+        ObjectStoreException exception = ObjectStoreException.unwrapFailure(failure);
+        throw new CompletionException(
+                exception.getReason() == ObjectStoreException.Reason.MISCONFIGURED
+                        ? new ObjectStoreException(
+                                ObjectStoreException.Reason.UNREADABLE,
+                                String.valueOf(exception.getMessage()),
+                                exception)
+                        : exception);
+    }
+
+    private CompletableFuture<Void> sendRead(
+            String key, long position, ByteBuffer target, ObjectStore.Priority priority) {
+        return sendRequest(
+                Operation.GET, target.remaining(), prefix -> store.readRange(prefix + key, position, target, priority));
     }
 
     private synchronized void countForegroundReads(int addedCount) {
@@ -228,7 +267,7 @@ public final class StoreClient {
         damageCount.incrementAndGet();
         logFailure(
                 exception.getReason(),
-                "Object " + key + " is missing or corrupt, and is not served: " + exception.getMessage());
+                "Object " + key + " is missing, corrupt or unreadable, and is not served: " + exception.getMessage());
     }
 
     private synchronized void logFailure(ObjectStoreException.Reason reason, @Nullable String message) {
@@ -241,11 +280,9 @@ public final class StoreClient {
         }
     }
 
-    /** Whether the latest GET and PUT have succeeded, and the store is the cluster's. */
+    /** Whether the latest probe has succeeded, so that the store responds and is the cluster's. */
     public boolean isAvailable() {
-        return identityMatches
-                && !failingOperations.contains(Operation.GET)
-                && !failingOperations.contains(Operation.PUT);
+        return isAvailable;
     }
 
     public long getRequestCount(Operation operation) {

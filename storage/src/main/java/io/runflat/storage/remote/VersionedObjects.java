@@ -4,13 +4,14 @@ import static io.runflat.common.Checks.checkFormat;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
-import io.runflat.common.store.ObjectStore;
+import io.runflat.common.store.ObjectStore.Priority;
 import io.runflat.common.store.ObjectStoreException;
 import io.runflat.storage.file.Checksums;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VersionedObjects {
     private static final Pattern NAME = Pattern.compile("\\d{19}-\\d{19}-(\\d{1,9})-([0-9a-f]{8})");
+
+    /** Limits what a key's name can make a broker allocate. A catalog of 500,000 partitions is far smaller. */
+    private static final int MAX_LOADED_BYTES = 64 << 20;
 
     /** Both parts are not negative, and {@code major} is compared first. */
     public record Version(long major, long minor) {}
@@ -42,50 +46,94 @@ public final class VersionedObjects {
                         value.length,
                         computeChecksum(value));
         byte[] copy = new byte[value.length];
-        return client.verifyIdentity()
-                .thenCompose(_ -> client.putObject(key, ByteBuffer.wrap(value)))
-                .thenCompose(_ -> client.readRange(key, 0, ByteBuffer.wrap(copy), ObjectStore.Priority.BACKGROUND))
-                .thenCompose(_ -> {
+        return client.verifyIdentity(Priority.CONTROL)
+                .thenCompose(_ -> client.putObject(key, ByteBuffer.wrap(value), Priority.CONTROL))
+                .thenCompose(_ -> client.readRange(key, 0, ByteBuffer.wrap(copy), Priority.CONTROL))
+                .thenRun(() -> {
                     if (!Arrays.equals(value, copy)) {
                         throw new CompletionException(new ObjectStoreException(
                                 ObjectStoreException.Reason.CORRUPT,
                                 key + " differs from the bytes that were uploaded"));
                     }
-                    return client.listKeys(prefix, prefix);
-                })
-                .thenCompose(keys -> {
-                    List<String> earlierKeys = keys.stream()
-                            .filter(other -> other.compareTo(key) < 0)
-                            .toList();
-                    return earlierKeys.isEmpty()
-                            ? CompletableFuture.completedFuture(null)
-                            : client.deleteObjects(earlierKeys);
+                    deleteEarlierVersions(client, prefix, key);
                 });
     }
 
-    /** Completes with null if there is no version, or if the latest one is damaged. */
-    public static CompletableFuture<byte @Nullable []> loadLatest(StoreClient client, String prefix) {
-        return client.verifyIdentity()
-                .thenCompose(_ -> client.listKeys(prefix, prefix))
-                .thenCompose(keys -> {
-                    Matcher name = findLatestName(keys.stream()
-                            .map(key -> key.substring(prefix.length()))
-                            .toList());
-                    if (name == null) {
-                        return CompletableFuture.completedFuture(null);
-                    }
-                    byte[] value = new byte[Integer.parseInt(name.group(1))];
-                    return client.readRange(
-                                    prefix + name.group(), 0, ByteBuffer.wrap(value), ObjectStore.Priority.BACKGROUND)
-                            .handle((_, failure) -> {
-                                if (failure != null
-                                        && !ObjectStoreException.unwrapFailure(failure)
-                                                .isDamage()) {
-                                    throw new CompletionException(ObjectStoreException.unwrapFailure(failure));
-                                }
-                                return failure == null && hasChecksum(name, value) ? value : null;
-                            });
-                });
+    /** Deletes one page of keys. The client counts a failure, and the next version repeats the deletion. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private static void deleteEarlierVersions(StoreClient client, String prefix, String key) {
+        client.listKeys(prefix, prefix).thenAccept(keys -> {
+            List<String> earlierKeys =
+                    keys.stream().filter(other -> other.compareTo(key) < 0).toList();
+            if (!earlierKeys.isEmpty()) {
+                client.deleteObjects(earlierKeys);
+            }
+        });
+    }
+
+    /**
+     * The result is empty if there is no version, or if the latest one is damaged. {@code decoder} runs on a worker.
+     */
+    public static <T> CompletableFuture<Optional<T>> loadLatest(
+            RemoteStorage storage, String prefix, Function<byte[], T> decoder) {
+        return storage.client
+                .verifyIdentity(Priority.CONTROL)
+                .thenCompose(_ -> loadLatestAfter(storage, prefix, prefix, /* latestName= */ null, decoder));
+    }
+
+    private static <T> CompletableFuture<Optional<T>> loadLatestAfter(
+            RemoteStorage storage,
+            String prefix,
+            String startAfterKey,
+            @Nullable Matcher latestName,
+            Function<byte[], T> decoder) {
+        return storage.client.listKeys(prefix, startAfterKey).thenCompose(keys -> {
+            if (!keys.isEmpty()) {
+                Matcher name = findLatestName(
+                        keys.stream().map(key -> key.substring(prefix.length())).toList());
+                return loadLatestAfter(storage, prefix, keys.getLast(), name == null ? latestName : name, decoder);
+            }
+            if (latestName == null) {
+                return CompletableFuture.completedFuture(Optional.empty());
+            }
+            String key = prefix + latestName.group();
+            return loadVersion(storage, key, latestName, decoder).exceptionallyCompose(failure -> {
+                if (!ObjectStoreException.unwrapFailure(failure).isDamage()) {
+                    return CompletableFuture.failedFuture(failure);
+                }
+                // Another writer may have replaced it since the listing.
+                return loadLatestAfter(storage, prefix, key, /* latestName= */ null, decoder);
+            });
+        });
+    }
+
+    private static <T> CompletableFuture<Optional<T>> loadVersion(
+            RemoteStorage storage, String key, Matcher name, Function<byte[], T> decoder) {
+        int sizeBytes = Integer.parseInt(name.group(1));
+        if (sizeBytes == 0 || sizeBytes > MAX_LOADED_BYTES) {
+            return CompletableFuture.failedFuture(
+                    reportCorruption(storage, key, "Its size of " + sizeBytes + " bytes is invalid"));
+        }
+        byte[] value = new byte[sizeBytes];
+        return storage.client
+                .readRange(key, 0, ByteBuffer.wrap(value), Priority.CONTROL)
+                .thenApplyAsync(
+                        _ -> {
+                            try {
+                                checkFormat(hasChecksum(name, value), "Its checksum is wrong");
+                                return Optional.of(decoder.apply(value));
+                            } catch (MalformedDataException e) {
+                                throw new CompletionException(
+                                        reportCorruption(storage, key, String.valueOf(e.getMessage())));
+                            }
+                        },
+                        storage.workers);
+    }
+
+    private static ObjectStoreException reportCorruption(RemoteStorage storage, String key, String message) {
+        var exception = new ObjectStoreException(ObjectStoreException.Reason.CORRUPT, message);
+        storage.client.reportDamage(key, exception);
+        return exception;
     }
 
     /**

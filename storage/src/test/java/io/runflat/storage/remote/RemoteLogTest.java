@@ -171,6 +171,48 @@ class RemoteLogTest {
     }
 
     @Test
+    void continuesUploadsAfterAnUnreadableHeadObjectAndReportsIt() {
+        List<String> archivedKeys = uploadBatches(20);
+        remote.store.rejectReads(archivedKeys::contains);
+        remote.restartBroker();
+
+        remote.appendBatches(20);
+        remote.uploadBatches();
+
+        assertThat(remote.head.getEndOffset()).isEqualTo(remote.getEndOffset());
+        assertThat(remote.storage.getClient().getDamageCount()).isPositive();
+        assertThat(remote.storage.getClient().isAvailable()).isTrue();
+    }
+
+    @Test
+    void rejectionOfAllReadsIsAnOutageAndNoDamage() {
+        uploadBatches(20);
+        remote.store.rejectReads(_ -> true);
+        remote.restartBroker();
+        StoreClient client = remote.storage.getClient();
+
+        assertThat(remote.startUpload().isFull()).isTrue();
+
+        assertThat(client.getDamageCount()).isZero();
+        assertThat(client.needsProbe()).isTrue();
+        remote.scheduler.runUntilComplete(client.probeStore().handle((_, _) -> true));
+        assertThat(client.isAvailable()).isFalse();
+    }
+
+    @Test
+    void uploadHoldsNoMemoryWhileItsTruncatedHeadIsMissing() {
+        List<String> keys = uploadBatches(20);
+        remote.rollBack(19);
+        keys.forEach(remote.store.getObjects()::remove);
+        remote.restartBroker();
+
+        RemoteUpload upload = remote.startUpload();
+
+        assertThat(upload.isFull()).isTrue();
+        assertThat(remote.storage.getUploadMemoryBytes()).isZero();
+    }
+
+    @Test
     void uploadsNothingToAStoreWithoutTheClustersIdentity() {
         remote.store.getObjects().clear();
         remote.appendBatches(3);

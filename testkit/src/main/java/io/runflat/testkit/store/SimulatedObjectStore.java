@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,8 @@ public final class SimulatedObjectStore {
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private Condition condition = Condition.HEALTHY;
     private Consumer<String> deletionListener = _ -> {};
+    private Predicate<String> isReadRejected = _ -> false;
+    private boolean rejectsDeletions;
     private long maxLatencyMs = 30;
     private long readCount;
     private int pendingWriteCount;
@@ -54,6 +57,15 @@ public final class SimulatedObjectStore {
 
     public void setCondition(Condition value) {
         condition = value;
+    }
+
+    /** The store rejects the reads of each key that {@code predicate} accepts, as it does for archived objects. */
+    public void rejectReads(Predicate<String> predicate) {
+        isReadRejected = predicate;
+    }
+
+    public void rejectDeletions() {
+        rejectsDeletions = true;
     }
 
     public void setMaxLatencyMs(long value) {
@@ -110,7 +122,7 @@ public final class SimulatedObjectStore {
         }
 
         @Override
-        public CompletableFuture<Void> putObject(String key, ByteBuffer data) {
+        public CompletableFuture<Void> putObject(String key, ByteBuffer data, Priority priority) {
             byte[] bytes = new byte[data.remaining()];
             data.duplicate().get(bytes);
             // A store never damages an object that it has: only a first write is lost or corrupted.
@@ -130,6 +142,9 @@ public final class SimulatedObjectStore {
             readCount++;
             CompletableFuture<byte[]> response = sendRequest(
                     /* isWrite= */ false, () -> {
+                        if (isReadRejected.test(key)) {
+                            throw new ObjectStoreException(Reason.MISCONFIGURED, "The read is denied");
+                        }
                         byte[] object = objects.get(key);
                         if (object == null || position > object.length - target.remaining()) {
                             throw new ObjectStoreException(Reason.NOT_FOUND, "No object has the key and the range");
@@ -155,6 +170,9 @@ public final class SimulatedObjectStore {
         public CompletableFuture<Void> deleteObjects(List<String> keys) {
             return sendRequest(
                     /* isWrite= */ true, () -> {
+                        if (rejectsDeletions) {
+                            throw new ObjectStoreException(Reason.MISCONFIGURED, "The deletion is denied");
+                        }
                         keys.stream().filter(objects::containsKey).forEach(deletionListener);
                         keys.forEach(objects::remove);
                         return null;
