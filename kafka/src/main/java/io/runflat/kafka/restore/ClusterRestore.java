@@ -1,5 +1,6 @@
 package io.runflat.kafka.restore;
 
+import io.runflat.common.Clock;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import io.runflat.kafka.restore.RestoreReport.RestoredPartition;
@@ -103,6 +104,7 @@ public final class ClusterRestore {
                 Thread.ofPlatform().daemon().name("restore-", 0).factory());
         try {
             target.createTopics(topics, /* validateOnly= */ false);
+            long startTimeMs = Clock.SYSTEM.getMonotonicMs();
             CompletionService<RestoredPartition> completions = new ExecutorCompletionService<>(threads);
             List<Future<RestoredPartition>> results = copies.stream()
                     .map(copy -> completions.submit(() -> target.writePartition(copy)))
@@ -119,7 +121,7 @@ public final class ClusterRestore {
                                 count,
                                 results.size()));
             }
-            target.restoreSettings(topics, problems::add);
+            target.restoreSettings(topics, Clock.SYSTEM.getMonotonicMs() - startTimeMs, problems::add);
             return results.stream().map(Future::resultNow).toList();
         } catch (IOException e) {
             throw new IOException(

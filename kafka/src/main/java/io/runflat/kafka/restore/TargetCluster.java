@@ -1,5 +1,6 @@
 package io.runflat.kafka.restore;
 
+import io.runflat.metadata.TopicConfig;
 import io.runflat.kafka.restore.RestoreReport.RestoredPartition;
 import io.runflat.metadata.TopicSetting;
 import io.runflat.replication.catalog.TopicCatalog;
@@ -27,6 +28,7 @@ import org.apache.kafka.common.config.ConfigResource;
 /** The running cluster that a restore writes to, through Kafka's clients. Thread-safe. */
 final class TargetCluster implements AutoCloseable {
     private static final int TOPICS_PER_REQUEST = 500;
+    private static final String RETENTION_MS = TopicSetting.RETENTION_MS.getName();
     private static final String RETENTION_BYTES = TopicSetting.RETENTION_BYTES.getName();
 
     /** During the copy, a topic keeps the original timestamps, and accepts and retains the producer's own batches. */
@@ -39,7 +41,7 @@ final class TargetCluster implements AutoCloseable {
             Long.toString(Long.MAX_VALUE),
             TopicSetting.MAX_MESSAGE_BYTES.getName(),
             Integer.toString(64 << 20),
-            TopicSetting.RETENTION_MS.getName(),
+            RETENTION_MS,
             "-1",
             RETENTION_BYTES,
             "-1");
@@ -76,12 +78,14 @@ final class TargetCluster implements AutoCloseable {
         return new NewTopic(topic.name(), topic.partitionCount(), (short) topic.replicationFactor()).configs(settings);
     }
 
-    void restoreSettings(List<TopicCatalog.Topic> topics, Consumer<String> problems)
+    /** {@code copyDurationMs} bounds the age of the restored records. */
+    void restoreSettings(List<TopicCatalog.Topic> topics, long copyDurationMs, Consumer<String> problems)
             throws IOException, InterruptedException {
         for (List<TopicCatalog.Topic> part : splitTopics(topics)) {
             Map<ConfigResource, Collection<AlterConfigOp>> changes = new HashMap<>();
             for (TopicCatalog.Topic topic : part) {
                 Map<String, String> settings = computeFinalSettings(topic, problems);
+                extendRetentionTime(topic.name(), settings, copyDurationMs, problems);
                 changes.put(
                         new ConfigResource(ConfigResource.Type.TOPIC, topic.name()),
                         COPY_SETTINGS.keySet().stream()
@@ -108,6 +112,16 @@ final class TargetCluster implements AutoCloseable {
                     .formatted(RETENTION_BYTES, retentionBytes, topic.name(), partitionBytes));
         }
         return settings;
+    }
+
+    /** Records age during the copy, while no client may read. They keep at least half of {@code retention.ms}. */
+    static void extendRetentionTime(String topicName, Map<String, String> settings, long copyDurationMs, Consumer<String> problems) {
+        long retentionMs = TopicConfig.create(settings, Map.of()).retentionMs();
+        if (retentionMs >= 0 && copyDurationMs > retentionMs / 2) {
+            settings.put(RETENTION_MS, Long.toString(retentionMs + copyDurationMs));
+            problems.accept("The setting %s=%d of topic %s: it is now %d, which adds the duration of the copy"
+                    .formatted(RETENTION_MS, retentionMs, topicName, retentionMs + copyDurationMs));
+        }
     }
 
     private static List<List<TopicCatalog.Topic>> splitTopics(List<TopicCatalog.Topic> topics) {
