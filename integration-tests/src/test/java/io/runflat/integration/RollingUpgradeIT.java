@@ -1,5 +1,7 @@
 package io.runflat.integration;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,14 +43,16 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Upgrades a cluster of the previous release, whose {@code bin/runflat} the system property names, under checked load.
+ * Upgrades a cluster of an earlier release, whose {@code bin/runflat} a system property names, under checked load.
  */
 @Timeout(900)
 @EnabledIfSystemProperty(named = RollingUpgradeIT.PREVIOUS_LAUNCHER_PROPERTY, matches = ".+")
+@EnabledIfSystemProperty(named = RollingUpgradeIT.OLDEST_LAUNCHER_PROPERTY, matches = ".+")
 class RollingUpgradeIT {
     static final String PREVIOUS_LAUNCHER_PROPERTY = "runflat.previous.launcher";
 
-    private static final int PREVIOUS_CLUSTER_VERSION = ClusterVersion.LATEST - 1;
+    /** That of the release with {@link ClusterVersion#OLDEST_SUPPORTED}. */
+    static final String OLDEST_LAUNCHER_PROPERTY = "runflat.oldest.launcher";
 
     private interface Procedure {
         void run() throws IOException;
@@ -57,8 +61,8 @@ class RollingUpgradeIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
-    private final RunflatLauncher previous =
-            new RunflatLauncher(Path.of(System.getProperty(PREVIOUS_LAUNCHER_PROPERTY)));
+    private RunflatLauncher previous;
+    private int previousClusterVersion;
     private final RunflatLauncher current = RunflatLauncher.findLauncher();
     private final List<Path> historyFiles = new ArrayList<>();
     private ClusterOptions options;
@@ -66,8 +70,10 @@ class RollingUpgradeIT {
     private OperatorCommands commands;
     private int stepCount;
 
-    @BeforeEach
-    void startPreviousRelease() {
+    private void startRelease(int clusterVersion) {
+        String property = clusterVersion == ClusterVersion.OLDEST_SUPPORTED ? OLDEST_LAUNCHER_PROPERTY : PREVIOUS_LAUNCHER_PROPERTY;
+        previous = new RunflatLauncher(Path.of(System.getProperty(property)));
+        previousClusterVersion = clusterVersion;
         options = TestCluster.createOptions(directory, 4, 3)
                 .setProperty(Node::isBroker, "offsets.topic.num.partitions", "6")
                 .setProperty(Node::isBroker, "log.cleaner.delete.retention.ms", "86400000")
@@ -81,12 +87,14 @@ class RollingUpgradeIT {
         cluster.close();
     }
 
-    @Test
-    void upgradesControllersFirstAndThenRejectsThePreviousRelease() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {ClusterVersion.OLDEST_SUPPORTED, ClusterVersion.LATEST - 1})
+    void upgradesControllersFirstAndThenRejectsThePreviousRelease(int clusterVersion) throws IOException {
+        startRelease(clusterVersion);
         runUnderLoad(() -> {
             restartNodes(cluster.getControllerIds(), current);
             restartNodes(List.of(1, 2, 3), current);
-            assertClusterVersion(PREVIOUS_CLUSTER_VERSION);
+            assertClusterVersion(previousClusterVersion);
             restartNodes(List.of(4), current);
             assertClusterVersion(ClusterVersion.LATEST);
             replaceDisk(1, current);
@@ -114,6 +122,7 @@ class RollingUpgradeIT {
 
     @Test
     void upgradesBrokersFirstAndRollsBackBeforeTheVersionRises() throws IOException {
+        startRelease(ClusterVersion.LATEST - 1);
         List<Integer> controllerIds = cluster.getControllerIds();
         runUnderLoad(() -> {
             restartNodes(List.of(1, 2), current);
@@ -122,7 +131,7 @@ class RollingUpgradeIT {
             replaceDisk(1, previous);
             restartNodes(controllerIds.subList(0, 1), previous);
             restartNodes(List.of(1, 3, 4), current);
-            assertClusterVersion(PREVIOUS_CLUSTER_VERSION);
+            assertClusterVersion(previousClusterVersion);
             restartNodes(List.of(controllerIds.getFirst(), controllerIds.getLast()), current);
             assertClusterVersion(ClusterVersion.LATEST);
         });
@@ -130,8 +139,10 @@ class RollingUpgradeIT {
     }
 
     /** Whatever the upgraded nodes send or store, the controllers of the previous release must accept. */
-    @Test
-    void topicChangesSucceedBeforeAndAfterARollbackOfTheControllers() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {ClusterVersion.OLDEST_SUPPORTED, ClusterVersion.LATEST - 1})
+    void topicChangesSucceedBeforeAndAfterARollbackOfTheControllers(int clusterVersion) throws IOException {
+        startRelease(clusterVersion);
         List<Integer> upgradedIds = cluster.getControllerIds().subList(0, 2);
         int oldId = cluster.getControllerIds().getLast();
         restartNodes(cluster.getBrokerIds(), current);
@@ -148,18 +159,21 @@ class RollingUpgradeIT {
         restartNodes(upgradedIds, previous);
 
         changeTopic("step-0", "retention.ms", "86400000");
+        if (clusterVersion < ClusterVersion.VOTER_CHANGES) {
         try (Admin admin = new JavaClients(cluster.getBootstrapServers()).createAdmin()) {
             assertThatThrownBy(() ->
                             admin.removeRaftVoter(oldId, Uuid.ZERO_UUID).all().get())
                     .hasMessageContaining("need cluster version");
         }
-        assertClusterVersion(PREVIOUS_CLUSTER_VERSION);
+        }
+        assertClusterVersion(previousClusterVersion);
         TestCluster.assertNoNodeHasCrashed(cluster);
     }
 
     /** Passes with the launcher of any earlier release. */
     @Test
     void upgradesAfterAllNodesAreKilled() throws IOException {
+        startRelease(ClusterVersion.LATEST - 1);
         runLoad("5s");
         options.setLauncher(current);
 
@@ -172,6 +186,7 @@ class RollingUpgradeIT {
 
     @Test
     void formsWithOneControllerOfThePreviousRelease() throws IOException {
+        startRelease(ClusterVersion.LATEST - 1);
         int oldId = cluster.getControllerIds().getLast();
         // The first election is random, and a controller of this release must win it.
         do {
@@ -185,7 +200,7 @@ class RollingUpgradeIT {
 
         createAndChangeTopic();
         TestCluster.assertNoNodeHasCrashed(cluster);
-        assertClusterVersion(PREVIOUS_CLUSTER_VERSION);
+        assertClusterVersion(previousClusterVersion);
         restartNodes(List.of(oldId), current);
         assertClusterVersion(ClusterVersion.LATEST);
     }

@@ -1,6 +1,6 @@
 package io.runflat.integration;
 
-import static io.runflat.integration.RollingUpgradeIT.PREVIOUS_LAUNCHER_PROPERTY;
+import static io.runflat.integration.RollingUpgradeIT.OLDEST_LAUNCHER_PROPERTY;
 import static io.runflat.integration.StoredFormatFixture.ACL;
 import static io.runflat.integration.StoredFormatFixture.COMMITTED_OFFSET;
 import static io.runflat.integration.StoredFormatFixture.GROUP_ID;
@@ -115,9 +115,9 @@ class StoredFormatIT {
     /** The previous release cannot raise the cluster version while the broker is stopped. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    @EnabledIfSystemProperty(named = PREVIOUS_LAUNCHER_PROPERTY, matches = ".+")
+    @EnabledIfSystemProperty(named = OLDEST_LAUNCHER_PROPERTY, matches = ".+")
     void rejectsARollingUpgradeBelowClusterVersion3(int version) throws Exception {
-        RunflatLauncher previous = new RunflatLauncher(Path.of(System.getProperty(PREVIOUS_LAUNCHER_PROPERTY)));
+        RunflatLauncher previous = new RunflatLauncher(Path.of(System.getProperty(OLDEST_LAUNCHER_PROPERTY)));
         ClusterOptions options =
                 StoredFormatFixture.createOptions(directory, version).setLauncher(previous);
         try (LocalCluster cluster = openArchive(version, options)) {
