@@ -8,6 +8,8 @@
 
 **Fix.** A mute that starts within the session extends it to 1 s after the mute. That ends once 32 MiB are charged after the original end, which is more than socket buffers hold. Subtracting all muted time was rejected: a client that is always above its quota would never have to renew.
 
+[A later fix](guards-6-throttled-session-outlives-token.md) limits that extension in time, and removes it for tokens.
+
 **Test.** `SaslTest`: `muteDoesNotExpireARequestThatArrivedInTime`, `mutesDoNotExtendASessionWithoutLimit`.
 
 **Cost.** A throttled client that does not renew can transfer 32 MiB more.

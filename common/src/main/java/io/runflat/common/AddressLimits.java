@@ -19,8 +19,7 @@ public final class AddressLimits {
             InetAddress address;
             int count;
             try {
-                address = InetAddress.ofLiteral(
-                        item.substring(0, Math.max(separatorIndex, 0)).strip());
+                address = InetAddress.ofLiteral(removeZone(item.substring(0, Math.max(separatorIndex, 0)).strip()));
                 count = Integer.parseInt(item.substring(separatorIndex + 1).strip());
             } catch (IllegalArgumentException _) {
                 throw new IllegalArgumentException("expected " + FORMAT);
@@ -36,5 +35,10 @@ public final class AddressLimits {
             throw new IllegalArgumentException("the list is empty; expected " + FORMAT);
         }
         return Collections.unmodifiableMap(limits);
+    }
+
+    /** A zone names an interface that only some hosts have, and addresses are compared without it. */
+    private static String removeZone(String literal) {
+        return literal.contains(":") ? literal.replaceFirst("%[^\\]]+", "") : literal;
     }
 }

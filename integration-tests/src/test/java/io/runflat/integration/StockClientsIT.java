@@ -1,5 +1,6 @@
 package io.runflat.integration;
 
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import static io.runflat.integration.ExternalCommand.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -83,6 +84,11 @@ class StockClientsIT {
         assertThat(SaramaClient.produceAndConsume(directory, cluster.getBootstrapServers(), "sarama", 500))
                 .containsExactlyElementsOf(
                         IntStream.range(0, 500).mapToObj(Integer::toString).toList());
+        try (Admin admin = clients.createAdmin()) {
+            assertThat(admin.listConsumerGroupOffsets("sarama").partitionsToOffsetAndMetadata().get().values())
+                    .extracting(OffsetAndMetadata::offset)
+                    .containsExactly(500L);
+        }
     }
 
     @Test

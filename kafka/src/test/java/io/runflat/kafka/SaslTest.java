@@ -223,8 +223,21 @@ class SaslTest {
             }
 
             assertThat(producer.isClosedWithin(10_000)).isTrue();
-            assertThat(expiring.getPartition(topic, 0).batches).hasSizeBetween(33, 36);
+            assertThat(expiring.getPartition(topic, 0).batches).hasSizeBetween(14, 17);
         }
+    }
+
+    @Test
+    void requestDuringAnUnfinishedReauthenticationClosesTheConnection() {
+        var topic = broker.createTopic("events", 1);
+        TestClient producer = broker.connectClient();
+        logIn(producer, "admin");
+        producer.callApi(new SaslHandshakeRequestData().setMechanism("PLAIN"), 1, SaslHandshakeResponseData.class);
+
+        producer.sendRequest(TestRequests.createProduce(topic, TestBatches.createBatch(100)), 12);
+
+        assertThat(producer.isClosedWithin(100)).isTrue();
+        assertThat(broker.getPartition(topic, 0).batches).isEmpty();
     }
 
     @Test

@@ -1,5 +1,10 @@
 package io.runflat.kafka.audit;
 
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import java.util.Arrays;
+import java.security.NoSuchAlgorithmException;
+import java.security.MessageDigest;
+import java.nio.charset.StandardCharsets;
 import java.util.EnumSet;
 import java.util.Set;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -36,19 +41,47 @@ public final class AuditSelector {
                 .forEach(EXEMPT_APIS::add);
     }
 
-    private @Nullable Integer lastCommitGroupHash;
+    /** Of the group whose last selected commit has succeeded. A digest is short, and no client can forge one. */
+    private volatile byte @Nullable [] resetGroupDigest;
 
     /**
      * Only on the connection's loop. An offset reset cannot be told from the commit of a consumer that assigns its own
-     * partitions, so only the first of consecutive commits to one group is selected.
+     * partitions, so the commits that directly follow a recorded and successful one to their group are not selected.
      */
     public boolean selectRequest(ApiKeys key, ApiMessage request, boolean hasJoinedGroup) {
-        if (request instanceof OffsetCommitRequestData commit) {
-            Integer groupHash = commit.groupId().hashCode();
-            boolean isSelected = commit.generationIdOrMemberEpoch() < 0 && !groupHash.equals(lastCommitGroupHash);
-            lastCommitGroupHash = groupHash;
-            return isSelected;
+        String groupId = findResetGroup(request);
+        if (groupId != null) {
+            return !Arrays.equals(computeDigest(groupId), resetGroupDigest);
+        }
+        if (key == ApiKeys.OFFSET_COMMIT) {
+            resetGroupDigest = null;
+            return false;
         }
         return key == ApiKeys.LEAVE_GROUP ? !hasJoinedGroup : !EXEMPT_APIS.contains(key);
+    }
+
+    /** Call for a selected request without any error. Thread-safe. */
+    public void recordSuccess(ApiMessage request) {
+        String groupId = findResetGroup(request);
+        if (groupId != null) {
+            resetGroupDigest = computeDigest(groupId);
+        }
+    }
+
+    /** Returns the group whose offsets {@code request} commits without a membership. */
+    private static @Nullable String findResetGroup(ApiMessage request) {
+        return switch (request) {
+            case OffsetCommitRequestData commit when commit.generationIdOrMemberEpoch() < 0 -> commit.groupId();
+            case TxnOffsetCommitRequestData commit when commit.generationIdOrMemberEpoch() < 0 -> commit.groupId();
+            default -> null;
+        };
+    }
+
+    private static byte[] computeDigest(String groupId) {
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(groupId.getBytes(StandardCharsets.UTF_8));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("Every JDK has SHA-256", e);
+        }
     }
 }

@@ -27,6 +27,7 @@ public final class AuditedRequest {
 
     private static final int MAX_LISTED_REJECTION_COUNT = 20;
 
+    private final AuditSelector selector;
     private final Caller caller;
     private final ApiMessage request;
     private final List<Map<String, @Nullable Object>> results = new ArrayList<>();
@@ -36,7 +37,8 @@ public final class AuditedRequest {
     private int indefiniteCount;
     private int rejectionCount;
 
-    public AuditedRequest(Caller caller, ApiMessage request) {
+    public AuditedRequest(AuditSelector selector, Caller caller, ApiMessage request) {
+        this.selector = selector;
         this.caller = caller;
         this.request = request;
     }
@@ -55,6 +57,9 @@ public final class AuditedRequest {
             AuditLog.recordAttempt(event);
         } else {
             AuditLog.recordChange(event);
+        }
+        if (successCount > 0 && indefiniteCount + rejectionCount == 0) {
+            selector.recordSuccess(request);
         }
     }
 

@@ -42,7 +42,9 @@ public final class RequestDecoder {
             return wrapRawToken(frame, registry);
         }
         short apiKey = getApiKey(frame);
-        short version = frame.getShort(frame.readerIndex() + Short.BYTES);
+        short sentVersion = frame.getShort(frame.readerIndex() + Short.BYTES);
+        boolean isOldCommit = OffsetCommitVersion1.matchesRequest(apiKey, sentVersion);
+        short version = isOldCommit ? OffsetCommitVersion1.EQUIVALENT_VERSION : sentVersion;
         ApiRegistry.Api api = registry.findApi(apiKey);
         if (api == null || !api.supportsVersion(version)) {
             if (api != null && api.key() == ApiKeys.API_VERSIONS) {
@@ -52,6 +54,9 @@ public final class RequestDecoder {
         }
         if (api.requiresAuthentication() && !session.isAuthenticated()) {
             throw new MalformedDataException(api.key().name + " precedes SASL authentication");
+        }
+        if (api.requiresAuthentication() && session.hasExchange()) {
+            throw new MalformedDataException(api.key().name + " interrupts a SASL exchange");
         }
         if (api.requiresAuthentication() && session.hasExpired()) {
             throw new MalformedDataException(api.key().name
@@ -69,8 +74,14 @@ public final class RequestDecoder {
         if (!guard.isInline()) {
             KeyScanner.checkKeys(api.key(), version, reader.buffer());
         }
-        ApiMessage body = api.key().messageType.newRequest();
-        body.read(reader, version);
+        ApiMessage body;
+        if (isOldCommit) {
+            header.setRequestApiVersion(version);
+            body = OffsetCommitVersion1.readBody(reader);
+        } else {
+            body = api.key().messageType.newRequest();
+            body.read(reader, version);
+        }
         return new DecodedRequest(
                 api, header, body, reader.getRecordRanges(), reader.estimateHeapBytes(), reader.getContentBytes());
     }

@@ -164,7 +164,7 @@ public final class ClientSession {
         login = success.login();
         long maxLifetimeMs = getLimits().sessionLifetimeMs();
         long lifetimeMs = Math.min(success.lifetimeMs(), maxLifetimeMs > 0 ? maxLifetimeMs : Long.MAX_VALUE);
-        expiry = lifetimeMs < Long.MAX_VALUE ? new SessionExpiry(lifetimeMs, clock) : null;
+        expiry = lifetimeMs < Long.MAX_VALUE ? new SessionExpiry(lifetimeMs, success.lifetimeMs(), clock) : null;
         setPrincipal(newPrincipal);
         return success;
     }

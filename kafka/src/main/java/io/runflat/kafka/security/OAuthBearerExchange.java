@@ -1,5 +1,7 @@
 package io.runflat.kafka.security;
 
+import com.nimbusds.jose.JWSHeader;
+import java.util.Map;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
@@ -36,11 +38,13 @@ final class OAuthBearerExchange implements SaslExchange {
             .collect(Collectors.toUnmodifiableSet());
 
     private static final Pattern GS2_HEADER = Pattern.compile("[ny],(?:a=([^,]+))?,");
-    private static final Pattern AUTH_FIELD = Pattern.compile("auth=(?i:bearer) +([\\w.-]+)");
+    private static final Pattern AUTH_FIELD = Pattern.compile("auth=(?i:bearer) +([\\w.-]+)=*");
     private static final String SEPARATOR = "\u0001";
 
     /** The Java client converts the lifetime of a session to nanoseconds. */
     private static final long MAX_LIFETIME_MS = Integer.MAX_VALUE;
+
+    private static final long MAX_TIME_SECONDS = Long.MAX_VALUE / 2_000;
 
     private final OAuthConfig config;
     private final SigningKeys keys;
@@ -79,6 +83,9 @@ final class OAuthBearerExchange implements SaslExchange {
         if (!ALGORITHMS.contains(jwt.getHeader().getAlgorithm())) {
             return new SaslStep.Failure("the token's algorithm is not RSA or ECDSA");
         }
+        if (!hasTimesInRange(jwt.getPayload().toJSONObject())) {
+            return new SaslStep.Failure("the token's claim exp or nbf is out of range");
+        }
         long nowMs = clock.getWallClockMs();
         try {
             return createLogin(createProcessor(nowMs).process(jwt, null), header.group(1), nowMs);
@@ -88,6 +95,13 @@ final class OAuthBearerExchange implements SaslExchange {
         } catch (BadJOSEException | JOSEException _) {
             return handleUnknownSignature();
         }
+    }
+
+    /** The verifier converts them to milliseconds, and adds the clock skew, without a check for overflow. */
+    private static boolean hasTimesInRange(Map<String, Object> claims) {
+        return Stream.of("exp", "nbf")
+                .map(claims::get)
+                .noneMatch(value -> value instanceof Number seconds && Math.abs(seconds.doubleValue()) > MAX_TIME_SECONDS);
     }
 
     /** Clients do not retry a failed login, so a token is rejected only by keys that were loaded after its arrival. */
@@ -139,8 +153,10 @@ final class OAuthBearerExchange implements SaslExchange {
         DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
         // As in Kafka, any type is accepted: issuers write JWT, at+jwt or none.
         processor.setJWSTypeVerifier((_, _) -> {});
-        processor.setJWSKeySelector(
-                new JWSVerificationKeySelector<>(ALGORITHMS, new ImmutableJWKSet<>(keys.getKeys())));
+        var selector = new JWSVerificationKeySelector<SecurityContext>(ALGORITHMS, new ImmutableJWKSet<>(keys.getKeys()));
+        // The selector would require the header's thumbprint in the key, where it is optional.
+        processor.setJWSKeySelector((header, context) -> selector.selectJWSKeys(
+                new JWSHeader.Builder(header.getAlgorithm()).keyID(header.getKeyID()).build(), context));
         processor.setJWTClaimsSetVerifier(verifier);
         return processor;
     }

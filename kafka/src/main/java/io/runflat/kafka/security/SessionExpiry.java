@@ -5,8 +5,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The end of a SASL session under {@code connections.max.reauth.ms} or its token's expiration. A muted connection is
- * not read, so the requests that its client sent in time, and the renewal behind them, are dispatched late.
- * Thread-safe.
+ * not read, so the requests that its client sent in time, and the renewal behind them, are dispatched late. A mute
+ * therefore extends the former limit, but never the token's. Thread-safe.
  */
 final class SessionExpiry {
     /** The time for dispatching the waiting requests after a mute. */
@@ -15,19 +15,25 @@ final class SessionExpiry {
     /** More than socket buffers hold. A client that never renews its session gets no more after its end. */
     private static final long MAX_LATE_BYTES = 32 << 20;
 
-    /** What a mute by the request quota counts as, so that 32 requests can follow the end, however small they are. */
+    /** What a mute by the request quota counts as, so that at most 32 requests follow the end, however small they are. */
     static final int REQUEST_MUTE_BYTES = 1 << 20;
+
+    /** The default request timeout of a Java client, which has given up a request that is older. */
+    private static final long MAX_EXTENSION_MS = 30_000;
 
     private final Clock clock;
     private final long lifetimeMs;
     private final long endTimeMs;
+    private final long maxEndTimeMs;
     private volatile long extendedEndTimeMs;
     private long lateBytes;
 
-    SessionExpiry(long lifetimeMs, Clock clock) {
+    /** {@code tokenLifetimeMs} is at least {@code lifetimeMs}. */
+    SessionExpiry(long lifetimeMs, long tokenLifetimeMs, Clock clock) {
         this.clock = clock;
         this.lifetimeMs = lifetimeMs;
         this.endTimeMs = clock.getMonotonicMs() + Math.min(lifetimeMs, Long.MAX_VALUE / 2);
+        this.maxEndTimeMs = endTimeMs + Math.min(tokenLifetimeMs - lifetimeMs, MAX_EXTENSION_MS);
         this.extendedEndTimeMs = endTimeMs;
     }
 
@@ -45,7 +51,7 @@ final class SessionExpiry {
         lateBytes += nowMs > endTimeMs ? byteCount : 0;
         if (nowMs <= extendedEndTimeMs && lateBytes < MAX_LATE_BYTES) {
             extendedEndTimeMs =
-                    Math.max(extendedEndTimeMs, nowMs + TimeUnit.NANOSECONDS.toMillis(durationNanos) + GRACE_PERIOD_MS);
+                    Math.clamp(nowMs + TimeUnit.NANOSECONDS.toMillis(durationNanos) + GRACE_PERIOD_MS, extendedEndTimeMs, maxEndTimeMs);
         }
     }
 }

@@ -1,5 +1,18 @@
 package io.runflat.kafka.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.nimbusds.jose.util.JSONObjectUtils;
+import com.nimbusds.jose.jwk.JWK;
+import java.util.Objects;
+import java.util.Map;
+import java.util.ArrayList;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpRequest;
+import java.net.http.HttpClient;
+import java.io.InputStream;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import io.runflat.common.EventLoop;
@@ -25,7 +38,7 @@ public final class SigningKeys {
     private static final long MIN_LOAD_INTERVAL_MS = 1_000;
 
     private static final long RETRY_INTERVAL_MS = 10_000;
-    private static final int SOCKET_TIMEOUT_MS = 3_000;
+    private static final int LOAD_TIMEOUT_MS = 6_000;
     private static final long WAIT_TIMEOUT_MS = 5_000;
     private static final int MAX_KEY_SET_BYTES = 1 << 20;
 
@@ -55,17 +68,55 @@ public final class SigningKeys {
     public static JWKSet loadKeys(URI url) throws IOException {
         String content;
         try {
-            content = new DefaultResourceRetriever(SOCKET_TIMEOUT_MS, SOCKET_TIMEOUT_MS, MAX_KEY_SET_BYTES)
-                    .retrieveResource(url.toURL())
-                    .getContent();
+            content = url.getScheme().equals("file") ? readFile(Path.of(url)) : downloadContent(url);
         } catch (IOException | RuntimeException e) {
             throw new IOException(e.toString().replace(url.toString(), "the URL"), e);
         }
         try {
-            return JWKSet.parse(content).toPublicJWKSet();
+            return parseKeys(content);
         } catch (ParseException | RuntimeException e) {
             throw new IOException("the content is not a JWK set", e);
         }
+    }
+
+    private static String readFile(Path path) throws IOException {
+        try (InputStream input = Files.newInputStream(path)) {
+            return new String(input.readNBytes(MAX_KEY_SET_BYTES), UTF_8);
+        }
+    }
+
+    /** The timeout covers the whole response, because a slow one would block all later loads. */
+    private static String downloadContent(URI url) throws IOException {
+        HttpClient client = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .followRedirects(HttpClient.Redirect.NORMAL)
+                .build();
+        try {
+            HttpResponse<String> response = client.sendAsync(
+                            HttpRequest.newBuilder(url).build(),
+                            BodyHandlers.limiting(BodyHandlers.ofString(UTF_8), MAX_KEY_SET_BYTES))
+                    .orTimeout(LOAD_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                    .join();
+            if (response.statusCode() / 100 != 2) {
+                throw new IOException("HTTP " + response.statusCode());
+            }
+            return response.body();
+        } finally {
+            client.shutdownNow();
+        }
+    }
+
+    /** Ignores each key that it cannot use, as RFC 7517 requires in section 5. */
+    private static JWKSet parseKeys(String content) throws ParseException {
+        List<JWK> keys = new ArrayList<>();
+        for (Object member : Objects.requireNonNull(JSONObjectUtils.getJSONArray(JSONObjectUtils.parse(content), "keys"))) {
+            try {
+                keys.addAll(JWKSet.parse(Map.of("keys", List.of(member))).getKeys());
+            } catch (ParseException | RuntimeException _) {
+                LOG.debug("Ignoring an unsupported key of sasl.oauthbearer.jwks.endpoint.url");
+            }
+        }
+        return new JWKSet(keys).toPublicJWKSet();
     }
 
     JWKSet getKeys() {
@@ -112,7 +163,8 @@ public final class SigningKeys {
                 LOG.info("The signing keys of {} are now {}", config.issuer(), listKeyIds(loaded));
             }
             keys = loaded;
-            return true;
+            // An empty set revokes all keys, but is more likely the issuer's mistake, so logins may be retried.
+            return !loaded.isEmpty();
         } catch (IOException e) {
             LOG.warn(
                     "Cannot load sasl.oauthbearer.jwks.endpoint.url; keeping the keys {} of {}: {}",

@@ -1,5 +1,13 @@
 package io.runflat.kafka.security;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.Timeout;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
+import java.net.URI;
+import java.net.InetSocketAddress;
+import java.net.InetAddress;
+import com.sun.net.httpserver.HttpServer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nimbusds.jose.JOSEException;
@@ -80,7 +88,7 @@ class OAuthBearerTest {
             strings = {
                 "{'iss':'other'}", "{'iss':null}", "{'aud':'other'}", "{'aud':null}", "{'aud':[]}", "{'aud':[null]}",
                 "{'exp':null}", "{'exp':1}", "{'exp':'never'}", "{'nbf':99999999999}", "{'sub':null}", "{'sub':' '}",
-                "{'sub':['alice']}"
+                "{'sub':['alice']}", "{'nbf':9223372036854775807}", "{'exp':-9223372036854775}", "{'exp':-13835058055282163}"
             })
     void rejectsInvalidClaims(String changes) throws Exception {
         assertThat(logIn(signToken(key, changes))).isInstanceOf(SaslStep.Failure.class);
@@ -146,6 +154,62 @@ class OAuthBearerTest {
 
         assertThat(logIn(signToken(createKey("second"), "{}"))).isInstanceOf(SaslStep.Unavailability.class);
         assertThat(logIn(signToken(key, "{}"))).isInstanceOf(SaslStep.Success.class);
+    }
+
+    @Test
+    void unsupportedKeysAreIgnored() throws Exception {
+        JWK second = createKey("second");
+        Files.writeString(
+                keysFile,
+                "{'keys':[{'kty':'EC','crv':'BP-256','x':'AA','y':'AA'},null,7,{'kty':'RSA'},%s]}"
+                        .replace('\'', '"')
+                        .formatted(second.toPublicJWK()));
+
+        assertThat(logIn(signToken(second, "{}"))).isInstanceOf(SaslStep.Success.class);
+    }
+
+    @Test
+    void emptySetRevokesAllKeysAndGivesNoVerdict() throws Exception {
+        publishKeys();
+        scheduler.runForMs(REFRESH_INTERVAL_MS + 10);
+
+        assertThat(logIn(signToken(key, "{}"))).isInstanceOf(SaslStep.Unavailability.class);
+    }
+
+    @Test
+    void acceptsAThumbprintThatTheKeyLacksAndAPaddedSignature() throws Exception {
+        JWSObject token = new JWSObject(
+                new JWSHeader.Builder(JWSAlgorithm.ES256)
+                        .keyID(key.getKeyID())
+                        .x509CertSHA256Thumbprint(Base64URL.encode(new byte[32]))
+                        .build(),
+                createClaims("{}"));
+        token.sign(new DefaultJWSSignerFactory().createJWSSigner(key));
+
+        assertThat(logIn(token.serialize())).isInstanceOf(SaslStep.Success.class);
+        assertThat(logIn(token.serialize() + "==")).isInstanceOf(SaslStep.Success.class);
+    }
+
+    @Test
+    @Timeout(60)
+    void loadEndsAlthoughTheResponseKeepsArriving() throws Exception {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        server.createContext("/", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            for (int count = 0; count < 300; count++) {
+                exchange.getResponseBody().write(' ');
+                exchange.getResponseBody().flush();
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+            }
+            exchange.close();
+        });
+        server.start();
+        try {
+            URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+            assertThatThrownBy(() -> SigningKeys.loadKeys(url)).hasMessageContaining("TimeoutException");
+        } finally {
+            server.stop(0);
+        }
     }
 
     @Test
