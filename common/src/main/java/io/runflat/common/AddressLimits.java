@@ -19,7 +19,8 @@ public final class AddressLimits {
             InetAddress address;
             int count;
             try {
-                address = InetAddress.ofLiteral(removeZone(item.substring(0, Math.max(separatorIndex, 0)).strip()));
+                address = InetAddress.ofLiteral(removeZone(
+                        item.substring(0, Math.max(separatorIndex, 0)).strip()));
                 count = Integer.parseInt(item.substring(separatorIndex + 1).strip());
             } catch (IllegalArgumentException _) {
                 throw new IllegalArgumentException("expected " + FORMAT);

@@ -1,7 +1,5 @@
 package io.runflat.integration;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,16 +33,15 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Upgrades a cluster of an earlier release, whose {@code bin/runflat} a system property names, under checked load.
- */
+/** Upgrades a cluster of an earlier release, whose {@code bin/runflat} a system property names, under checked load. */
 @Timeout(900)
 @EnabledIfSystemProperty(named = RollingUpgradeIT.PREVIOUS_LAUNCHER_PROPERTY, matches = ".+")
 @EnabledIfSystemProperty(named = RollingUpgradeIT.OLDEST_LAUNCHER_PROPERTY, matches = ".+")
@@ -71,7 +68,9 @@ class RollingUpgradeIT {
     private int stepCount;
 
     private void startRelease(int clusterVersion) {
-        String property = clusterVersion == ClusterVersion.OLDEST_SUPPORTED ? OLDEST_LAUNCHER_PROPERTY : PREVIOUS_LAUNCHER_PROPERTY;
+        String property = clusterVersion == ClusterVersion.OLDEST_SUPPORTED
+                ? OLDEST_LAUNCHER_PROPERTY
+                : PREVIOUS_LAUNCHER_PROPERTY;
         previous = new RunflatLauncher(Path.of(System.getProperty(property)));
         previousClusterVersion = clusterVersion;
         options = TestCluster.createOptions(directory, 4, 3)
@@ -160,11 +159,12 @@ class RollingUpgradeIT {
 
         changeTopic("step-0", "retention.ms", "86400000");
         if (clusterVersion < ClusterVersion.VOTER_CHANGES) {
-        try (Admin admin = new JavaClients(cluster.getBootstrapServers()).createAdmin()) {
-            assertThatThrownBy(() ->
-                            admin.removeRaftVoter(oldId, Uuid.ZERO_UUID).all().get())
-                    .hasMessageContaining("need cluster version");
-        }
+            try (Admin admin = new JavaClients(cluster.getBootstrapServers()).createAdmin()) {
+                assertThatThrownBy(() -> admin.removeRaftVoter(oldId, Uuid.ZERO_UUID)
+                                .all()
+                                .get())
+                        .hasMessageContaining("need cluster version");
+            }
         }
         assertClusterVersion(previousClusterVersion);
         TestCluster.assertNoNodeHasCrashed(cluster);

@@ -1,6 +1,5 @@
 package io.runflat.integration;
 
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import static io.runflat.integration.ExternalCommand.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +18,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
@@ -85,7 +85,10 @@ class StockClientsIT {
                 .containsExactlyElementsOf(
                         IntStream.range(0, 500).mapToObj(Integer::toString).toList());
         try (Admin admin = clients.createAdmin()) {
-            assertThat(admin.listConsumerGroupOffsets("sarama").partitionsToOffsetAndMetadata().get().values())
+            assertThat(admin.listConsumerGroupOffsets("sarama")
+                            .partitionsToOffsetAndMetadata()
+                            .get()
+                            .values())
                     .extracting(OffsetAndMetadata::offset)
                     .containsExactly(500L);
         }

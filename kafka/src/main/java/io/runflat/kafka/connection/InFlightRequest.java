@@ -76,7 +76,8 @@ public final class InFlightRequest implements RequestContext, Permissions.Denial
         if (connection
                 .getAuditSelector()
                 .selectRequest(decoded.api().key(), decoded.body(), connection.hasJoinedGroup())) {
-            this.audit = new AuditedRequest(connection.getAuditSelector(), connection.createCaller(header.clientId()), decoded.body());
+            this.audit = new AuditedRequest(
+                    connection.getAuditSelector(), connection.createCaller(header.clientId()), decoded.body());
         }
     }
 

@@ -1,7 +1,7 @@
 package io.runflat.kafka.restore;
 
-import io.runflat.metadata.TopicConfig;
 import io.runflat.kafka.restore.RestoreReport.RestoredPartition;
+import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicSetting;
 import io.runflat.replication.catalog.TopicCatalog;
 import java.io.IOException;
@@ -115,7 +115,8 @@ final class TargetCluster implements AutoCloseable {
     }
 
     /** Records age during the copy, while no client may read. They keep at least half of {@code retention.ms}. */
-    static void extendRetentionTime(String topicName, Map<String, String> settings, long copyDurationMs, Consumer<String> problems) {
+    static void extendRetentionTime(
+            String topicName, Map<String, String> settings, long copyDurationMs, Consumer<String> problems) {
         long retentionMs = TopicConfig.create(settings, Map.of()).retentionMs();
         if (retentionMs >= 0 && copyDurationMs > retentionMs / 2) {
             settings.put(RETENTION_MS, Long.toString(retentionMs + copyDurationMs));

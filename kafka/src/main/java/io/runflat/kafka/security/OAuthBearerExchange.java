@@ -1,9 +1,8 @@
 package io.runflat.kafka.security;
 
-import com.nimbusds.jose.JWSHeader;
-import java.util.Map;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
@@ -20,6 +19,7 @@ import java.util.Arrays;
 import java.util.Date;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -101,7 +101,8 @@ final class OAuthBearerExchange implements SaslExchange {
     private static boolean hasTimesInRange(Map<String, Object> claims) {
         return Stream.of("exp", "nbf")
                 .map(claims::get)
-                .noneMatch(value -> value instanceof Number seconds && Math.abs(seconds.doubleValue()) > MAX_TIME_SECONDS);
+                .noneMatch(
+                        value -> value instanceof Number seconds && Math.abs(seconds.doubleValue()) > MAX_TIME_SECONDS);
     }
 
     /** Clients do not retry a failed login, so a token is rejected only by keys that were loaded after its arrival. */
@@ -153,10 +154,14 @@ final class OAuthBearerExchange implements SaslExchange {
         DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
         // As in Kafka, any type is accepted: issuers write JWT, at+jwt or none.
         processor.setJWSTypeVerifier((_, _) -> {});
-        var selector = new JWSVerificationKeySelector<SecurityContext>(ALGORITHMS, new ImmutableJWKSet<>(keys.getKeys()));
+        var selector =
+                new JWSVerificationKeySelector<SecurityContext>(ALGORITHMS, new ImmutableJWKSet<>(keys.getKeys()));
         // The selector would require the header's thumbprint in the key, where it is optional.
         processor.setJWSKeySelector((header, context) -> selector.selectJWSKeys(
-                new JWSHeader.Builder(header.getAlgorithm()).keyID(header.getKeyID()).build(), context));
+                new JWSHeader.Builder(header.getAlgorithm())
+                        .keyID(header.getKeyID())
+                        .build(),
+                context));
         processor.setJWTClaimsSetVerifier(verifier);
         return processor;
     }

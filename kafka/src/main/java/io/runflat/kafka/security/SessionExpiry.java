@@ -15,7 +15,9 @@ final class SessionExpiry {
     /** More than socket buffers hold. A client that never renews its session gets no more after its end. */
     private static final long MAX_LATE_BYTES = 32 << 20;
 
-    /** What a mute by the request quota counts as, so that at most 32 requests follow the end, however small they are. */
+    /**
+     * What a mute by the request quota counts as, so that at most 32 requests follow the end, however small they are.
+     */
     static final int REQUEST_MUTE_BYTES = 1 << 20;
 
     /** The default request timeout of a Java client, which has given up a request that is older. */
@@ -50,8 +52,10 @@ final class SessionExpiry {
         long nowMs = clock.getMonotonicMs();
         lateBytes += nowMs > endTimeMs ? byteCount : 0;
         if (nowMs <= extendedEndTimeMs && lateBytes < MAX_LATE_BYTES) {
-            extendedEndTimeMs =
-                    Math.clamp(nowMs + TimeUnit.NANOSECONDS.toMillis(durationNanos) + GRACE_PERIOD_MS, extendedEndTimeMs, maxEndTimeMs);
+            extendedEndTimeMs = Math.clamp(
+                    nowMs + TimeUnit.NANOSECONDS.toMillis(durationNanos) + GRACE_PERIOD_MS,
+                    extendedEndTimeMs,
+                    maxEndTimeMs);
         }
     }
 }

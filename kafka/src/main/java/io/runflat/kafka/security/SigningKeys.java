@@ -1,26 +1,26 @@
 package io.runflat.kafka.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.nimbusds.jose.util.JSONObjectUtils;
+
 import com.nimbusds.jose.jwk.JWK;
-import java.util.Objects;
-import java.util.Map;
-import java.util.ArrayList;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import java.io.InputStream;
 import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jose.util.JSONObjectUtils;
 import io.runflat.common.EventLoop;
 import io.runflat.common.ScheduledTask;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.text.ParseException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -109,7 +109,8 @@ public final class SigningKeys {
     /** Ignores each key that it cannot use, as RFC 7517 requires in section 5. */
     private static JWKSet parseKeys(String content) throws ParseException {
         List<JWK> keys = new ArrayList<>();
-        for (Object member : Objects.requireNonNull(JSONObjectUtils.getJSONArray(JSONObjectUtils.parse(content), "keys"))) {
+        for (Object member :
+                Objects.requireNonNull(JSONObjectUtils.getJSONArray(JSONObjectUtils.parse(content), "keys"))) {
             try {
                 keys.addAll(JWKSet.parse(Map.of("keys", List.of(member))).getKeys());
             } catch (ParseException | RuntimeException _) {

@@ -20,9 +20,13 @@ class AuditSelectorTest {
         selector.recordSuccess(createCommit("Aa", -1));
 
         assertThat(isSelected(createCommit("Aa", -1))).isFalse();
-        assertThat(isSelected(createCommit("BB", -1))).as("an ID with the same hash code").isTrue();
+        assertThat(isSelected(createCommit("BB", -1)))
+                .as("an ID with the same hash code")
+                .isTrue();
         assertThat(isSelected(createCommit("Aa", 7))).isFalse();
-        assertThat(isSelected(createCommit("Aa", -1))).as("after a member's commit").isTrue();
+        assertThat(isSelected(createCommit("Aa", -1)))
+                .as("after a member's commit")
+                .isTrue();
     }
 
     @Test

@@ -1,14 +1,7 @@
 package io.runflat.kafka.security;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Timeout;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.TimeUnit;
-import java.net.URI;
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
-import com.sun.net.httpserver.HttpServer;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
@@ -26,17 +19,24 @@ import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jose.util.JSONObjectUtils;
+import com.sun.net.httpserver.HttpServer;
 import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.SimulationScheduler;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -88,7 +88,8 @@ class OAuthBearerTest {
             strings = {
                 "{'iss':'other'}", "{'iss':null}", "{'aud':'other'}", "{'aud':null}", "{'aud':[]}", "{'aud':[null]}",
                 "{'exp':null}", "{'exp':1}", "{'exp':'never'}", "{'nbf':99999999999}", "{'sub':null}", "{'sub':' '}",
-                "{'sub':['alice']}", "{'nbf':9223372036854775807}", "{'exp':-9223372036854775}", "{'exp':-13835058055282163}"
+                "{'sub':['alice']}", "{'nbf':9223372036854775807}", "{'exp':-9223372036854775}",
+                        "{'exp':-13835058055282163}"
             })
     void rejectsInvalidClaims(String changes) throws Exception {
         assertThat(logIn(signToken(key, changes))).isInstanceOf(SaslStep.Failure.class);

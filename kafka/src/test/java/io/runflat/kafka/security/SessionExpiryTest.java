@@ -10,13 +10,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SessionExpiryTest {
     /** Each second has one mute. The last row reaches the limit of the late bytes. */
     @ParameterizedTest
-    @CsvSource({
-        "5500, 10, 6",
-        "8500, 10, 9",
-        "9223372036854775807, 10, 36",
-        "9223372036854775807, 8388608, 15"
-    })
-    void mutesNeverExtendASessionPastItsTokenOrTheirLimits(long tokenLifetimeMs, int bytesPerMute, int expectedSeconds) {
+    @CsvSource({"5500, 10, 6", "8500, 10, 9", "9223372036854775807, 10, 36", "9223372036854775807, 8388608, 15"})
+    void mutesNeverExtendASessionPastItsTokenOrTheirLimits(
+            long tokenLifetimeMs, int bytesPerMute, int expectedSeconds) {
         SimulationScheduler scheduler = new SimulationScheduler(1);
         SessionExpiry expiry = new SessionExpiry(5_500, tokenLifetimeMs, scheduler.createProcess("broker"));
         int elapsedSeconds = 0;
