@@ -1,5 +1,9 @@
 package io.runflat.controller;
 
+import io.runflat.controller.partition.SubstituteConfig;
+import io.runflat.control.log.CommittedMetadata;
+import io.runflat.metadata.MetadataRecord;
+import io.runflat.metadata.ClusterVersion;
 import static io.runflat.metadata.Substitute.Role.PERMANENT;
 import static io.runflat.metadata.Substitute.Role.RETIRING;
 import static io.runflat.metadata.Substitute.Role.TEMPORARY;
@@ -32,6 +36,26 @@ class RackFailureTest extends SubstituteFixture {
         assertThat(getSubstitutes()).extracting(Substitute::role).containsExactly(TEMPORARY);
         assertThat(getPartition().shouldBackfill(getSubstitutes().getFirst().brokerId()))
                 .isFalse();
+    }
+
+    @Test
+    void sharesNoRackWhileALeaderMayLackTheRackRule() {
+        var config = new SubstituteConfig(true, RETURN_DELAY_MS, GRACE_PERIOD_MS);
+        cluster = new TestCluster(9, config, RackFailureTest::getRack, created -> {
+            List<MetadataRecord> formation = List.of(
+                    new MetadataRecord.Formation(7, TestCluster.CLUSTER_ID),
+                    new MetadataRecord.ClusterVersionChange(ClusterVersion.OLDEST_SUPPORTED));
+            created.log.committed.add(
+                    new TestLog.Entry(0, CommittedMetadata.encodeEntry(ClusterVersion.OLDEST_SUPPORTED, 0, 1, formation)));
+            created.oldEndpoints.add(TestCluster.VOTERS.get(TestCluster.SECOND_CONTROLLER));
+        });
+        partitionId = cluster.createPartition("topic", 1, 2, 3);
+        FAILED_IDS.forEach(cluster::crashBroker);
+
+        runForMs(2 * SUBSTITUTION_TIMEOUT_MS);
+
+        assertThat(cluster.getImage().clusterVersion()).isEqualTo(ClusterVersion.OLDEST_SUPPORTED);
+        assertThat(getSubstitutes()).isEmpty();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.runflat.controller.partition;
 
+import io.runflat.metadata.ClusterVersion;
 import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 
 import io.runflat.common.PartitionId;
@@ -44,8 +45,10 @@ final class RackSubstitutes {
 
     /** Returns the broker for a substitute in {@code slot}, or {@code NO_BROKER} unless its owner's rack has failed. */
     int selectBroker(PartitionInfo partition, int slot) {
+        // Only the leaders of that version reject the writes that a single rack would commit.
+        boolean hasRackRule = state.getClusterVersion() >= ClusterVersion.QUORUM_COMMIT;
         return outages.isSubstitutionDue(partition.getSlotOwner(slot))
-                ? selectBroker(partition, slot, /* mayShareRack= */ hasRequiredCopies(partition))
+                ? selectBroker(partition, slot, /* mayShareRack= */ hasRackRule && hasRequiredCopies(partition))
                 : NO_BROKER;
     }
 
