@@ -1,15 +1,15 @@
 package io.runflat.controller;
 
-import io.runflat.controller.partition.SubstituteConfig;
-import io.runflat.control.log.CommittedMetadata;
-import io.runflat.metadata.MetadataRecord;
-import io.runflat.metadata.ClusterVersion;
 import static io.runflat.metadata.Substitute.Role.PERMANENT;
 import static io.runflat.metadata.Substitute.Role.RETIRING;
 import static io.runflat.metadata.Substitute.Role.TEMPORARY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PartitionId;
+import io.runflat.control.log.CommittedMetadata;
+import io.runflat.controller.partition.SubstituteConfig;
+import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.Substitute;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -45,8 +45,8 @@ class RackFailureTest extends SubstituteFixture {
             List<MetadataRecord> formation = List.of(
                     new MetadataRecord.Formation(7, TestCluster.CLUSTER_ID),
                     new MetadataRecord.ClusterVersionChange(ClusterVersion.OLDEST_SUPPORTED));
-            created.log.committed.add(
-                    new TestLog.Entry(0, CommittedMetadata.encodeEntry(ClusterVersion.OLDEST_SUPPORTED, 0, 1, formation)));
+            created.log.committed.add(new TestLog.Entry(
+                    0, CommittedMetadata.encodeEntry(ClusterVersion.OLDEST_SUPPORTED, 0, 1, formation)));
             created.oldEndpoints.add(TestCluster.VOTERS.get(TestCluster.SECOND_CONTROLLER));
         });
         partitionId = cluster.createPartition("topic", 1, 2, 3);

@@ -138,6 +138,19 @@ class RevocationTest {
         assertThat(alterCredential("bob", CREDENTIAL)).isEqualTo(Outcome.SUCCESS);
     }
 
+    @Test
+    void grantIsARevocationWhereAResourceWithoutAclsIsOpen() {
+        pauseIsr();
+        var acl = new Acl(
+                new ResourcePattern(ResourceType.TOPIC, "open", false), "User:alice", "*", AclOperation.WRITE, true);
+
+        Outcome.Response response = cluster.send(new CreateAclsRequest(List.of(acl), /* allowIfNoAcl= */ true));
+
+        assertThat(response.outcomes().getFirst())
+                .isEqualTo(createAcl(/* isAllowed= */ false))
+                .isNotEqualTo(Outcome.SUCCESS);
+    }
+
     /** Leaves one partition, whose ISR changes from brokers 1 and 2 to broker 3. */
     private PartitionId replaceIsrByForcedElection() {
         cluster.send(new DeleteTopicsRequest(

@@ -20,9 +20,8 @@ import org.jspecify.annotations.Nullable;
  * starts only once every broker without the revocation is fenced.
  *
  * <p>Deleting an ACL, creating a denial, changing or deleting a credential, and replacing the bootstrap password are
- * revocations. A grant does not wait, not even the first ACL of a resource under
- * {@code allow.everyone.if.no.acl.found}. The wait includes an ISR that a forced election has replaced, and after an
- * accepted loss of metadata each broker that has not restarted.
+ * revocations. A grant waits only under {@code allow.everyone.if.no.acl.found}. The wait includes an ISR that a forced
+ * election has replaced, and after an accepted loss of metadata each broker that has not restarted.
  */
 public final class Revocations {
     private static final class Revocation {

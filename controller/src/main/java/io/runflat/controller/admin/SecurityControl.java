@@ -48,11 +48,16 @@ public final class SecurityControl {
         this.state = writer.getState().getSecurity();
     }
 
-    /** A denial is a revocation. The result is null until {@link Revocations} has decided. */
+    /**
+     * A denial is a revocation, and so is a grant where a resource's first ACL excludes everyone else. The result is
+     * null until {@link Revocations} has decided.
+     */
     public Supplier<Outcome.@Nullable Response> createAcls(CreateAclsRequest request, ClusterCapacity capacity) {
         return awaitRevocations(
                 writeAcls(request, capacity),
-                request.acls().stream().map(acl -> !acl.allowed()).toList());
+                request.acls().stream()
+                        .map(acl -> !acl.allowed() || Boolean.TRUE.equals(request.allowIfNoAcl()))
+                        .toList());
     }
 
     /** A filter without a match waits too, because it may repeat a deletion that is not in effect yet. */

@@ -1,9 +1,9 @@
 package io.runflat.controller.partition;
 
-import io.runflat.metadata.ClusterVersion;
 import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 
 import io.runflat.common.PartitionId;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;

@@ -117,7 +117,10 @@ public final class AclApis implements ApiFamily {
                 batch.addElement(AclConversions.parseAcl(creation), errors::setOutcome);
             });
         }
-        batch.sendRequest(CreateAclsRequest::new, Outcome.Response::outcomes, () -> context.sendResponse(response));
+        batch.sendRequest(
+                acls -> new CreateAclsRequest(acls, config.allowIfNoAcl()),
+                Outcome.Response::outcomes,
+                () -> context.sendResponse(response));
     }
 
     private void deleteAcls(DeleteAclsRequestData request, RequestContext context) {
