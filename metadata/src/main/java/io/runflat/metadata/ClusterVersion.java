@@ -83,5 +83,8 @@ public final class ClusterVersion {
     /** Adds the topic setting {@code deletion.protection.enable}, and the error of {@code delete.topic.enable}. */
     public static final int DELETION_PROTECTION = 4;
 
+    /** A leader may extend the timeout of a handover while its target reads a backlog. */
+    public static final int HANDOVER_EXTENSIONS = 5;
+
     private ClusterVersion() {}
 }

@@ -16,6 +16,9 @@ public record ProtocolVersions(int lowest, int highest) {
     /** A follower reports whether it has disk space for new records. */
     public static final int APPEND_SPACE = 5;
 
+    /** A forwarded batch has its ingress epoch, a handover has a preparation, and a leader inherits its fences. */
+    public static final int INGRESS_EPOCHS = 5;
+
     /** A release that changes a message raises {@code highest}, and keeps the previous release's in the range. */
     public static final ProtocolVersions SUPPORTED = new ProtocolVersions(3, 5);
 

@@ -43,7 +43,13 @@ public record AlterPartitionsRequest(int brokerId, long brokerEpoch, List<Propos
          * the high watermark. The ISR is unchanged. Requires cluster version 4.
          */
         @WireTag(5)
-        CONFIRM_COMMIT_RULE
+        CONFIRM_COMMIT_RULE,
+        /**
+         * The handover target is still reading its input: extends the timeout of the handover. It changes no metadata,
+         * and no epoch. Requires cluster version 5.
+         */
+        @WireTag(6)
+        EXTEND_HANDOVER
     }
 
     /**

@@ -72,8 +72,9 @@ public final class IsrProposals {
             }
             case RELEASE_REPLICAS -> releaseReplicas(proposal, change);
             case CONFIRM_COMMIT_RULE -> confirmCommitRule(change);
+            case EXTEND_HANDOVER -> partitions.extendHandover(proposal.partitionId(), change) ? NONE : INVALID_REQUEST;
         };
-        if (error == NONE) {
+        if (error == NONE && proposal.action() != AlterPartitionsRequest.Action.EXTEND_HANDOVER) {
             change.requireEpochIncrease();
             partitions.writeChange(proposal.partitionId(), change);
         }
@@ -112,7 +113,7 @@ public final class IsrProposals {
      */
     private static boolean isAllowedByCommitRule(AlterPartitionsRequest.Action action, CommitRule rule) {
         return switch (action) {
-            case CHANGE_ISR, COMPLETE_HANDOVER -> true;
+            case CHANGE_ISR, COMPLETE_HANDOVER, EXTEND_HANDOVER -> true;
             case COMPLETE_REASSIGNMENT, CONFIRM_MIN_INSYNC_REPLICAS, RELEASE_REPLICAS ->
                 rule != CommitRule.LEAVING_QUORUM;
             case CONFIRM_COMMIT_RULE -> rule == CommitRule.LEAVING_QUORUM;

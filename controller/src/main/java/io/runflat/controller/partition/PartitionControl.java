@@ -41,6 +41,12 @@ public final class PartitionControl {
     /** A leader spreads simultaneous handovers over this time, so all but the first get a longer timeout. */
     private static final long HANDOVER_PACING_MS = 300;
 
+    /** The timeout from a leader's extension. It covers the next one, or the drain. */
+    private static final long HANDOVER_EXTENSION_MS = 700;
+
+    /** The longest time for which a leader holds a batch for the target's backlog. */
+    private static final long MAX_HANDOVER_MS = 20_000;
+
     /** A node applies this many changes in about 10 ms, before its code is compiled. */
     private static final int INITIAL_SLICE_SIZE = 1_000;
 
@@ -50,6 +56,7 @@ public final class PartitionControl {
     private static final class Handover {
         private final long version;
         private long remainingMs;
+        private long ageMs;
 
         /** Whether the leader was free to defer it. It then ends when the leader is healthy and complete. */
         private boolean wasDeferrable;
@@ -394,6 +401,7 @@ public final class PartitionControl {
                 handover.wasDeferrable = true;
             } else if (handover.version <= writer.getCommittedVersion()) {
                 handover.remainingMs -= elapsedMs;
+                handover.ageMs += elapsedMs;
             }
             if (handover.remainingMs <= 0) {
                 expired.add(partitionId);
@@ -413,6 +421,19 @@ public final class PartitionControl {
                 writeChange(partitionId, change);
             }
         }
+    }
+
+    /** Returns false if there is no handover, or it cannot wait because its leader is stopping or has a fault. */
+    boolean extendHandover(PartitionId partitionId, PartitionChange change) {
+        Handover handover = handovers.get(partitionId);
+        if (handover == null
+                || policy.getCondition(change, change.getLeader()) != ReplicaCondition.HEALTHY
+                || handover.ageMs >= MAX_HANDOVER_MS) {
+            return false;
+        }
+        CodeProbes.recordHit("controller.handover_extended");
+        handover.remainingMs = Math.max(handover.remainingMs, HANDOVER_EXTENSION_MS);
+        return true;
     }
 
     private void addHandover(PartitionId partitionId, PartitionInfo partition) {

@@ -140,9 +140,11 @@ public final class AppendAdmission {
         }
     }
 
-    /** Called when a leader epoch has ended. {@code brokerId} may be {@link PartitionInfo#NO_BROKER}. */
-    public void recordFormerLeader(int brokerId) {
-        getBarrier().recordPeer(brokerId);
+    /** Called at each new partition epoch, before any new role starts. */
+    public void onPartitionChanged(PartitionInfo previous) {
+        if (previous.leaderEpoch() != replica.getInfo().leaderEpoch()) {
+            getBarrier().recordPeer(previous.leader());
+        }
     }
 
     /** Called when a leader epoch of this replica has started. */

@@ -151,9 +151,11 @@ final class Replica implements Partition, PartitionLog.Listener {
             // A forced election may have discarded the peer that purged. An admitted log has no stale range.
             log.getRanges().setPeerPurgeOffset(0);
         }
+        if (admission != null || info.leaderEpoch() != previous.leaderEpoch()) {
+            getAdmission().onPartitionChanged(previous);
+        }
         if (info.leaderEpoch() != previous.leaderEpoch()) {
             stopRole();
-            getAdmission().recordFormerLeader(previous.leader());
             startRole();
         } else if (leader != null) {
             leader.onPartitionEpochChanged();
