@@ -4,8 +4,9 @@
  *
  * It assumes what partition.pml and reconciliation.pml check: every leader has all committed records, and a follower
  * truncates to the prefix that it shares with the leader. Any batch may arrive at any time and any number of times.
- * The producer never reuses a sequence. With EXPIRY, each replica may forget it, and two protocol limits are assumed
- * away: a leader that has forgotten it receives no batch ahead of its predecessor three times, and receives no retry
+ * The producer never reuses a sequence. With EVICTION, each replica may move its row to the disk, and nothing else is
+ * assumed. With EXPIRY, each replica may lose the row, and two limits are assumed away: a leader that has forgotten the
+ * producer receives no batch ahead of its predecessor three times, and receives no retry
  * once all of the producer's batches are deleted.
  */
 
@@ -33,6 +34,8 @@ typedef Replica {
     byte next_sequence;            /* The producer history. */
     byte first_sequence;           /* Of the row, which starts anew after an expiration. */
     bool has_expired;
+    byte evicted_next_sequence;    /* The row in a ProducerPage. It shares batch_offset, since its batches are committed. */
+    byte evicted_first_sequence;
     byte batch_offset[BATCH_COUNT]
 }
 
@@ -150,11 +153,26 @@ inline decide_unknown_producer(batch) {
     fi
 }
 
+/* ProducerTable.restoreRow and moveIdleRow: a row that continues the evicted one absorbs it. */
+inline absorb_evicted_row() {
+    if
+    :: SELF.evicted_next_sequence > 0 && SELF.next_sequence == 0 ->
+        SELF.next_sequence = SELF.evicted_next_sequence;
+        SELF.first_sequence = SELF.evicted_first_sequence
+    :: SELF.evicted_next_sequence > 0 && SELF.next_sequence > 0 && SELF.first_sequence == SELF.evicted_next_sequence ->
+        SELF.first_sequence = SELF.evicted_first_sequence
+    :: else
+    fi
+}
+
 #define IS_REMEMBERED(batch) (batch >= SELF.first_sequence && batch + RING_SIZE >= SELF.next_sequence)
 
 inline produce_batch(batch) {
     d_step {
         self == leader ->
+#ifndef NO_ROW_LOOKUP
+        absorb_evicted_row();
+#endif
         if
         :: SELF.next_sequence == 0 -> decide_unknown_producer(batch)
         :: batch < SELF.next_sequence && IS_REMEMBERED(batch) ->
@@ -215,11 +233,22 @@ inline continue_from(offset) {
 inline install_producers() {
     SELF.next_sequence = 0;
     SELF.first_sequence = 0;
+    SELF.evicted_next_sequence = 0;
+    SELF.evicted_first_sequence = 0;
 #ifndef NO_SNAPSHOT_EXPIRY
     SELF.has_expired = LEADER.has_expired;
 #endif
     for (i : 0 .. BATCH_COUNT - 1) {
         SELF.batch_offset[i] = 0;
+#ifndef NO_SNAPSHOT_PAGES
+        if
+        :: i >= LEADER.evicted_first_sequence && i < LEADER.evicted_next_sequence && LEADER.batch_offset[i] < SELF.end_offset ->
+            SELF.evicted_first_sequence = LEADER.evicted_first_sequence;
+            SELF.batch_offset[i] = LEADER.batch_offset[i];
+            SELF.evicted_next_sequence = i + 1
+        :: else
+        fi;
+#endif
 #ifndef NO_SNAPSHOT_PRODUCERS
         if
         :: i >= LEADER.first_sequence && i < LEADER.next_sequence && LEADER.batch_offset[i] < LEADER.high_watermark ->
@@ -265,6 +294,20 @@ end:
 #endif
 
     :: d_step { SELF.start_offset < SELF.high_watermark -> SELF.start_offset++ }
+#ifdef EVICTION
+    :: d_step {
+#ifdef NO_EVICTION_COMMIT_CHECK
+        SELF.next_sequence > 0 ->
+#else
+        SELF.next_sequence > 0 && SELF.batch_offset[SELF.next_sequence - 1] < SELF.high_watermark ->
+#endif
+        absorb_evicted_row();
+        SELF.evicted_next_sequence = SELF.next_sequence;
+        SELF.evicted_first_sequence = SELF.first_sequence;
+        SELF.next_sequence = 0;
+        SELF.first_sequence = 0
+    }
+#endif
 #ifdef EXPIRY
     :: d_step {
         SELF.next_sequence > 0 && SELF.batch_offset[SELF.next_sequence - 1] < SELF.high_watermark ->

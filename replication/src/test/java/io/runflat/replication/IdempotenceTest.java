@@ -381,7 +381,7 @@ class IdempotenceTest {
         cluster.waitForResult(cluster.getBroker(1).append(0, 7, 0, 0));
         cluster.waitForCatchUp(2);
         ProducerTable producers = (ProducerTable) cluster.getBroker(2).getLog().getProducerHistory();
-        producers.expireProducers(Long.MAX_VALUE, 1);
+        ProducerTables.evictProducers(cluster.getBroker(2));
         assertThat(producers.classifyBatch(7, (short) 0, 1, 1)).isEqualTo(ProducerTable.UNKNOWN_PRODUCER);
 
         assertThat(cluster.waitForResult(cluster.getBroker(1).append(1, 7, 0, 1)).error)

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.TransactionalProducerIds;
+import io.runflat.metadata.TopicCreation;
 import io.runflat.replication.TestBroker.AppendResult;
 import io.runflat.replication.admission.DuplicateDetector;
 import io.runflat.replication.transaction.Participant;
@@ -394,6 +395,21 @@ class ParticipantTest {
         cluster.scheduler.runForMs(DuplicateDetector.SEQUENCE_ERROR_DELAY_MS);
 
         assertThat(sendBatch(0, 9).error).isEqualTo(expectedError);
+    }
+
+    /** librdkafka would report the first batch as delivered. */
+    @Test
+    void secondBatchOfANewProducerIsNotStoredWithoutTheFirst() {
+        cluster.topicCreation = new TopicCreation(0, /* hasPredecessor= */ false);
+        cluster.publishImage();
+        client = V1_CLIENT;
+        AppendResult result = sendBatch(0, 1);
+        respond(REGISTRATION, Status.REGISTERED, 1);
+        cluster.waitForResult(result);
+        cluster.waitForResult(sendBatch(0, 1));
+
+        assertThat(cluster.waitForResult(sendBatch(0, 1)).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(cluster.waitForResult(sendBatch(0, 0)).error).isEqualTo(PartitionError.NONE);
     }
 
     private static Predicate<TransactionRequest> matchRegistration(boolean acceptsGrant) {

@@ -15,7 +15,6 @@ import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
 import io.runflat.storage.TimestampQuery;
-import io.runflat.storage.history.ProducerTable;
 import io.runflat.testkit.store.SimulatedObjectStore;
 import io.runflat.testkit.store.SimulatedObjectStore.Condition;
 import java.util.ArrayList;
@@ -32,7 +31,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tiered partition with segments of 20 batches. */
 class TieringTest {
@@ -288,16 +286,19 @@ class TieringTest {
 
     /** The batch is newer than every evicted record, but by less than the tolerated clock skew. */
     @Test
-    @ExpectedToFail(
-            value = "With LogAppendTime, the search for an original includes the evicted records of 15 minutes",
-            withExceptions = AssertionError.class)
     void expiredProducerContinuesDuringAnOutageWithLogAppendTime() {
         first.clientsKeepTimestamps = true;
         settings.put("message.timestamp.type", "LogAppendTime");
         changeSetting("local.retention.ms", 1_000);
-        expireEvictedProducer(Condition.DOWN);
+        cluster.waitForResult(first.append(0, 7, 0, 0));
+        cluster.waitForResult(first.append(1, 9, 0, 0));
+        commitRange(2, UNCACHED_COUNT);
+        waitForEviction(first, second, third);
+        ProducerTables.evictProducers(first);
+        store.setCondition(Condition.DOWN);
 
-        assertThat(sendAttempts(createCurrentBatch())).contains(PartitionError.NONE);
+        assertThat(sendAttempts(createCurrentBatch())).containsOnly(PartitionError.NONE);
+        assertThat(cluster.waitForResult(first.append(0, 8, 0, 0)).error).isEqualTo(PartitionError.NONE);
     }
 
     @Test
@@ -351,7 +352,7 @@ class TieringTest {
     private void evictAndExpireProducers(long nextValue, Condition condition) {
         commitRange(nextValue, UNCACHED_COUNT);
         waitForEviction(first, second, third);
-        ((ProducerTable) first.getLog().getProducerHistory()).expireProducers(Long.MAX_VALUE, Long.MAX_VALUE);
+        ProducerTables.forgetProducers(first);
         store.setCondition(condition);
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.control.protocol.AllocateProducerIdsRequest;
 import io.runflat.metadata.TopicCreation;
 import io.runflat.replication.admission.DuplicateDetector;
-import io.runflat.storage.history.ProducerTable;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,7 +83,7 @@ class UnknownProducerTest {
         sendBatch(EARLIER_ID, 0);
         leader.execute(() -> leader.getPartition().advanceLogStartOffset(1, 5_000, _ -> {}));
         cluster.scheduler.runForMs(10_000);
-        ((ProducerTable) leader.getLog().getProducerHistory()).expireProducers(Long.MAX_VALUE, Long.MAX_VALUE);
+        ProducerTables.forgetProducers(leader);
 
         assertThat(sendRepeatedly(NEXT_PRODUCER_ID, 1)).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
         assertThat(sendRepeatedly(EARLIER_ID, 1)).isEqualTo(PartitionError.NONE);

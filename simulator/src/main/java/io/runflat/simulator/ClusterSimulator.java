@@ -75,9 +75,6 @@ public final class ClusterSimulator {
         LOG.info("{}", config);
         this.cluster = new SimulatedCluster(scheduler, config, isTiered);
         this.history = new HistoryChecker(scheduler::getNowMs);
-        if (config.scenario() == Scenario.PRODUCER_EXPIRY) {
-            history.permitProducerExpiry();
-        }
         this.convergence = new ConvergenceChecker(cluster, history);
         SimulatedTier tier = cluster.findTier();
         this.tiering = tier == null ? null : new TieringChecker(cluster, tier, history);

@@ -74,6 +74,8 @@ public interface PartitionLog extends BatchReader {
 
     ProducerHistory getProducerHistory();
 
+    ProducerLookup createProducerLookup(long producerId);
+
     TransactionHistory getTransactionHistory();
 
     /** Returns the offset below which every batch is committed, and every transaction has a committed outcome. */

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A live view of the last five batches of each idempotent producer in a log, uncommitted ones included. It rolls back
- * with truncation, outlives retention, and expires by broker time.
+ * with truncation, and outlives retention. The rows of idle producers are evicted to the disk, and count only after a
+ * {@link ProducerLookup}.
  */
 public interface ProducerHistory {
     /** Results of {@link #classifyBatch} that are not an offset. */
@@ -19,7 +20,7 @@ public interface ProducerHistory {
 
     /**
      * The batch's sequences precede the last five batches, so its offset is not known. They were appended, or precede
-     * the first batch after the producer's expiration.
+     * the first batch of a producer that was evicted or forgotten.
      */
     long OLD_DUPLICATE = -5;
 
@@ -50,11 +51,18 @@ public interface ProducerHistory {
     boolean containsProducer(long producerId);
 
     /**
-     * Returns an offset below which this producer may have batches although it has expired; 0 if it cannot have
-     * expired.
+     * Returns an offset below which this producer may have batches although its row is lost, or 0. A release before
+     * 0.5.0 has expired such a row, or its page was unreadable or beyond the limit.
      */
     long findExpiredEndOffset(long producerId);
 
+    /** Returns whether the row of any transactional producer may be lost; see {@link #findExpiredEndOffset}. */
+    boolean hasForgottenTransactionalProducers();
+
+    /** Returns whether a {@link ProducerLookup} could add to the producer's last five batches. */
+    boolean mayHaveEvictedBatches(long producerId);
+
+    /** Omits the evicted ones. */
     List<ProducerSummary> listProducers();
 
     /** Classifies the batch at {@code index}. One without a producer ID is always next in sequence. */

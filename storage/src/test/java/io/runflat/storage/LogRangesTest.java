@@ -61,13 +61,14 @@ final class LogRangesTest {
         storage.appendCommittedBatches(log, 1, 100);
         new TestBatch(1, 1, 1, 100, 0, 7, 0).appendTo(log);
         storage.appendCommittedBatches(log, 1, 100);
-        ((ProducerTable) log.getProducerHistory()).expireProducers(Long.MAX_VALUE, log.getCommittedOffset());
+        ProducerTables.evictProducers(
+                (ProducerTable) log.getProducerHistory(), Long.MAX_VALUE, log.getCommittedOffset());
         // Enough for a checkpoint, and too little for a flush of the idle log.
         storage.appendCommittedBatches(source, 300, BATCH_SIZE);
         storage.restartAfterPowerLoss();
 
-        assertThat(storage.findLog(2).getProducerHistory().findExpiredEndOffset(7))
-                .isEqualTo(2);
+        assertThat(storage.findLog(2).getProducerHistory().mayHaveEvictedBatches(7))
+                .isTrue();
         assertThat(storage.findLog(2).getProducerHistory().containsProducer(7)).isFalse();
     }
 

@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.runflat.common.TransactionalProducerIds;
+import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.history.ProducerRows;
 import io.runflat.storage.history.ProducerTable;
 import org.junit.jupiter.api.Test;
@@ -79,7 +81,7 @@ final class ProducerTableTest {
         recordBatch(2, 0, 0, 1, 1, 9_000);
         recordBatch(3, 0, 0, 1, 2, 1_000);
         table.advanceCommittedOffset(2);
-        table.expireProducers(5_000, 2);
+        ProducerTables.evictProducers(table, 5_000, 2);
 
         assertThat(classifyBatch(1, 0, 1, 1)).isEqualTo(UNKNOWN_PRODUCER);
         assertThat(classifyBatch(2, 0, 0, 1)).isEqualTo(1);
@@ -99,7 +101,7 @@ final class ProducerTableTest {
 
         table.replaceWith(new ProducerTable());
         table.decodePiece(encoded, 1, -1_000_000);
-        table.expireProducers(-1_000_010, producerCount);
+        ProducerTables.evictProducers(table, -1_000_010, producerCount);
 
         assertThat(classifyBatch(producerCount - 10, 0, 0, 1)).isEqualTo(producerCount - 10);
         assertThat(classifyBatch(producerCount - 11, 0, 1, 1)).isEqualTo(UNKNOWN_PRODUCER);
@@ -132,7 +134,7 @@ final class ProducerTableTest {
         ProducerRows rows = table.captureCommittedRows(0);
         assertThat(classifyBatch(7, 0, 1, 1)).isEqualTo(producerCount);
         table.advanceCommittedOffset(producerCount + 1);
-        table.expireProducers(1, producerCount + 1);
+        ProducerTables.evictProducers(table, 1, producerCount + 1);
         table.recordBatch(createBatch(9_999, 0, producerCount + 1), 0, 0, 0);
 
         for (int version = 1; version <= 2; version++) {
@@ -165,6 +167,47 @@ final class ProducerTableTest {
         assertThat(classifyBatch(1, 0, 2, 1)).isEqualTo(NEXT_IN_SEQUENCE);
         recordBatch(2, 0, 0, 2, 12, 0);
         assertThat(classifyBatch(2, 0, 0, 2)).isEqualTo(12);
+    }
+
+    @Test
+    void copiesOfSeveralElectionsStayWithinTheirShareAndIncludeTheNewest() {
+        int producerCount = 510;
+        table.expireInheritedRows(Long.MIN_VALUE, 0.25);
+        for (int epoch = 0; epoch < 8; epoch++) {
+            for (int id = 0; id < producerCount; id++) {
+                long epochStartOffset = (long) epoch * producerCount;
+                table.recordBatch(createBatch(id, epoch, epochStartOffset + id), 0, epochStartOffset, 0);
+            }
+        }
+        table.advanceCommittedOffset(8L * producerCount);
+
+        ProducerRows rows = table.captureCommittedRows(0);
+        ByteBuf encoded = Unpooled.buffer();
+        for (int pieceIndex = 0; pieceIndex < rows.getPieceCount(); pieceIndex++) {
+            rows.encodePiece(pieceIndex, encoded, FormatVersion.CURRENT);
+        }
+        assertThat(encoded.readableBytes() / ProducerRows.getRowBytes(FormatVersion.CURRENT))
+                .isBetween(producerCount * 5 / 4, producerCount * 5 / 4 + 5);
+        assertThat(table.hasInheritedBatch(createBatch(producerCount - 1, 6, 0), 0))
+                .isTrue();
+    }
+
+    @Test
+    void transactionalAndOtherProducersHaveSeparatePages() {
+        long transactionalId = TransactionalProducerIds.createId(0, 1);
+        recordBatch(transactionalId, 0, 0, 1, 0, 0);
+        ProducerTables.evictProducers(table, 1, 1);
+        recordBatch(1, 0, 0, 1, 1, 0);
+        table.advanceCommittedOffset(2);
+        ProducerTables.evictProducers(table, 1, 2);
+        assertThat(table.mayHaveEvictedBatches(transactionalId)).isTrue();
+        assertThat(table.hasForgottenTransactionalProducers()).isFalse();
+
+        table.listPages().forEach(table::forgetPage);
+
+        assertThat(table.hasForgottenTransactionalProducers()).isTrue();
+        assertThat(table.findExpiredEndOffset(1)).isEqualTo(2);
+        assertThat(table.findExpiredEndOffset(2)).isZero();
     }
 
     private static ByteBuf createBatch(long producerId, int sequence, long offset) {

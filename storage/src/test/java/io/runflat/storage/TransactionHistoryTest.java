@@ -169,11 +169,11 @@ final class TransactionHistoryTest {
         ProducerTable producers = (ProducerTable) log.getProducerHistory();
 
         table.expireProducers(table.findProducer(OTHER_PRODUCER_ID).controlTimeMs());
-        producers.expireProducers(Long.MAX_VALUE, Long.MAX_VALUE, table);
+        ProducerTables.evictProducers(producers, Long.MAX_VALUE, Long.MAX_VALUE, table);
         assertThat(producers.getProducerCount()).isEqualTo(2);
 
         table.expireProducers(Long.MAX_VALUE);
-        producers.expireProducers(Long.MAX_VALUE, Long.MAX_VALUE, table);
+        ProducerTables.evictProducers(producers, Long.MAX_VALUE, Long.MAX_VALUE, table);
         assertThat(table.listProducers())
                 .extracting(TransactionalProducer::producerId)
                 .containsExactly(PRODUCER_ID);

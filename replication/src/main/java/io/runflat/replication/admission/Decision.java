@@ -46,6 +46,8 @@ sealed interface Decision {
         MEMORY,
         /** For earlier batches of the same client that another broker may be forwarding. */
         FORWARDED_BATCHES,
+        /** For the producer's evicted row to be read. */
+        EVICTED_ROW,
         /** For the stored batch with the same sequences to be read. */
         STORED_BATCH,
         /** For a search of the log for a batch whose offset is not known. */

@@ -22,14 +22,20 @@ import io.runflat.replication.state.Ticker;
 import io.runflat.storage.BatchReader;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ProducerHistory;
+import io.runflat.storage.ProducerLookup;
 import io.runflat.storage.RememberedBatch;
 import io.runflat.storage.TransactionalProducer;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides by the sequences of a batch, and by searches of the log, whether it is new, a retry or out of order.
+ *
+ * <p>A producer's evicted row is read first. One whose row is lost counts as expired below; see
+ * {@link ProducerHistory#findExpiredEndOffset}.
  *
  * <p>The results for an idempotent producer's batch:
  *
@@ -97,6 +103,9 @@ public final class DuplicateDetector {
     /** The searches that have outlasted their requests. The next attempt continues them. */
     private final SequencedMap<BatchIdentity, ExpiredBatchSearch> suspendedSearches = new LinkedHashMap<>(0);
 
+    /** An entry ends with its batch. */
+    private final Map<IncomingBatch, ProducerLookup> lookups = new WeakHashMap<>(0);
+
     DuplicateDetector(ReplicaState replica, BatchReader reader, Runnable resumeLater) {
         this.reader = reader;
         this.replica = replica;
@@ -110,9 +119,16 @@ public final class DuplicateDetector {
         return log.getProducerHistory().classifyBatch(batch.source, batch.index);
     }
 
-    /** Returns null unless the log already has the sequences of the batch, or a later epoch of its producer. */
+    /**
+     * Returns null once it is known that the log has neither the sequences of the batch nor a later epoch of its
+     * producer.
+     */
     @Nullable
     Decision checkRepetition(IncomingBatch batch, long classification, Leader leader, WaitingBatches earlier) {
+        Decision lookupDecision = awaitEvictedRow(batch, classification);
+        if (lookupDecision != null) {
+            return lookupDecision;
+        }
         if (classification >= 0 || classification == ProducerHistory.OLD_DUPLICATE) {
             Decision decision =
                     decideRepeatedSequence(batch, classification, leader, earlier, batch.canWait(LONG_WAIT_MS));
@@ -184,6 +200,24 @@ public final class DuplicateDetector {
         }
         CodeProbes.recordHit("replication.sequence_error");
         return new Reject(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    /** Returns null if no evicted row can change {@code classification}. */
+    private @Nullable Decision awaitEvictedRow(IncomingBatch batch, long classification) {
+        long producerId = batch.identity.producerId();
+        boolean needsRow = isFromUnknownProducer(batch);
+        if (!(needsRow || classification == ProducerHistory.OLD_DUPLICATE)
+                || !log.getProducerHistory().mayHaveEvictedBatches(producerId)) {
+            return null;
+        }
+        if (needsRow && !replica.getStore().hasProducerCapacity(replica.getId().topicId())) {
+            return new Reject(PartitionError.TOO_MANY_PRODUCERS);
+        }
+        if (lookups.computeIfAbsent(batch, _ -> log.createProducerLookup(producerId))
+                .resumeLookup(resumeLater)) {
+            return null;
+        }
+        return batch.canWait(LONG_WAIT_MS) ? Wait.EVICTED_ROW : TIMED_OUT;
     }
 
     /**

@@ -12,8 +12,9 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
 
 /**
- * Scans the log for the original of a batch whose producer may have expired, and for that producer's last batch. Valid
- * for one leader epoch.
+ * Scans the log for the original of a batch whose producer's row may be lost, and for that producer's last batch.
+ * Evicted rows need no search; see {@link io.runflat.storage.ProducerHistory#findExpiredEndOffset}. Valid for one
+ * leader epoch.
  *
  * <p>The original is below the last offset of the expired producers, and not before the first batch that has reached
  * its timestamp. For a batch that was created after the expiration, that range is empty.

@@ -14,7 +14,8 @@ import io.runflat.storage.TransactionalProducer;
  * 0.
  *
  * <ul>
- *   <li>The producer's ID lies between the lowest and the highest ID that the replica has expired.
+ *   <li>The producer's ID lies between the lowest and the highest ID whose row the replica has lost; see
+ *       {@link io.runflat.storage.ProducerHistory#findExpiredEndOffset}.
  *   <li>The topic's name was among the last 10,000 deleted ones, and the ID was allocated before the topic's creation.
  *       Each broker allocates up to 2,000 IDs in advance. For a topic of cluster version 3, any ID counts.
  *   <li>The partition has had a forced election or an accepted loss of metadata.
@@ -38,14 +39,18 @@ final class ProducerStateLoss {
         if (batch.kind != ProducerKind.TRANSACTIONAL) {
             return mayHaveLostState(replica, producerId);
         }
-        // Sequences continue across the transactions of an epoch, and the row can expire between two of them. The
+        // Sequences continue across the transactions of an epoch, and the row can be lost between two of them. The
         // transaction has no acknowledged batch here unless it is open, or a forced election has discarded that batch.
         TransactionalProducer producer =
                 replica.getLog().getTransactionHistory().findProducer(producerId);
+        TopicCreation creation = replica.getTopic().creation();
         return batch.transactionalClient != null
                 && !batch.transactionalClient.expectsRegistration()
                 && (producer == null || !producer.isOpen())
-                && replica.getInfo().forcedElectionEpoch() < 0;
+                && replica.getInfo().forcedElectionEpoch() < 0
+                && (creation == null
+                        || creation.hasPredecessor()
+                        || replica.getLog().getProducerHistory().hasForgottenTransactionalProducers());
     }
 
     private static boolean mayHaveLostState(ReplicaState replica, long producerId) {

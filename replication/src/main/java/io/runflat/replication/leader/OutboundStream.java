@@ -310,6 +310,17 @@ final class OutboundStream implements ReplicationSender.Stream {
         if (snapshotSender == null) {
             return true;
         }
+        ReadStatus loadStatus = snapshotSender.loadNextPiece(sender.getProtocolVersion(), () -> {
+            if (!closed) {
+                sendTask.run();
+            }
+        });
+        if (loadStatus != ReadStatus.OK) {
+            if (loadStatus == ReadStatus.FAILED) {
+                close(sender.getKind());
+            }
+            return false;
+        }
         snapshotSender.writeNextPiece(message, id, sender.getProtocolVersion());
         if (!snapshotSender.isComplete()) {
             scheduleSend(MAX_CHUNK_BYTES);

@@ -178,13 +178,13 @@ final class Settings {
             BROKER,
             createIntRange(1, MAX_VALUE),
             TimeUnit.DAYS.toMillis(1),
-            "A partition may discard the sequence numbers of a producer that has been idle for this time.");
+            "A partition may move the sequence numbers of a producer that has been idle for this time from the heap to the disk.");
     static final Setting<Integer> PRODUCER_ID_RETENTION_COUNT = define(
             "producer.id.retention.count",
             BROKER,
             createIntRange(0, MAX_VALUE),
             100_000,
-            "No producer expires while a data directory has at most this many pairs of a producer and a partition.");
+            "No producer moves to the disk while a data directory has at most this many pairs of a producer and a partition.");
     static final Setting<Boolean> AUTO_CREATE_TOPICS_ENABLE = define(
             "auto.create.topics.enable",
             BROKER,

@@ -11,17 +11,13 @@ public final class BatchStream {
     /** Where the last batch that is known to be committed ends, unless the topic was recreated. */
     long committedEndOffset = Long.MAX_VALUE;
 
-    /** Whether brokers forget idle producers in this run. */
-    final boolean producerMayExpire;
-
     private final String description;
     private long producerId = RecordBatches.NO_PRODUCER_ID;
     private short producerEpoch = -1;
     private int nextSequence = -1;
     private boolean sequenceRestarted;
 
-    BatchStream(List<CommittedLog> logs, String description, boolean producerMayExpire) {
-        this.producerMayExpire = producerMayExpire;
+    BatchStream(List<CommittedLog> logs, String description) {
         this.logs = logs;
         this.description = description;
     }

@@ -45,7 +45,6 @@ public final class HistoryChecker {
     private final LongSupplier nowMs;
 
     private long acknowledgmentCount;
-    private boolean producersExpire;
 
     public HistoryChecker(LongSupplier nowMs) {
         this.nowMs = nowMs;
@@ -96,13 +95,7 @@ public final class HistoryChecker {
     }
 
     public BatchStream createStream(String topicName, int partitionIndex, String producerName) {
-        return new BatchStream(
-                getLogsByName(topicName, partitionIndex), producerName + "-" + partitionIndex, producersExpire);
-    }
-
-    /** Called before the first stream is created. Permits the outcomes of {@link ProducerExpiryLimits}. */
-    public void permitProducerExpiry() {
-        producersExpire = true;
+        return new BatchStream(getLogsByName(topicName, partitionIndex), producerName + "-" + partitionIndex);
     }
 
     /** A {@code large} batch is compressed, and too large to be validated on an event loop. */
@@ -150,12 +143,8 @@ public final class HistoryChecker {
     }
 
     /** Called for a sequence error that makes a producer renumber or fail its batches. */
-    public void checkSequenceErrorIsJustified(ProducedBatch batch, Errors error, boolean hasUniqueSequences) {
-        checkPromise(
-                batch.stream.maySkipSequences() || (!hasUniqueSequences && ProducerExpiryLimits.mayLackOriginal(batch)),
-                "P3: %s is in sequence but got %s",
-                batch,
-                error);
+    public void checkSequenceErrorIsJustified(ProducedBatch batch, Errors error) {
+        checkPromise(batch.stream.maySkipSequences(), "P3: %s is in sequence but got %s", batch, error);
     }
 
     /** Checks the records of a Fetch response for {@code offset}, and returns the next offset to fetch. */
@@ -334,8 +323,7 @@ public final class HistoryChecker {
                         || batch.commits.stream()
                                         .filter(other -> other.partitionId().equals(log.getPartitionId()))
                                         .count()
-                                <= batch.encodings.size()
-                        || ProducerExpiryLimits.mayBeStoredAgain(batch, log),
+                                <= batch.encodings.size(),
                 "P3: %s is committed more than once: %s",
                 batch,
                 batch.commits);

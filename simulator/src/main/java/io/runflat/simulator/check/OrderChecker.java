@@ -42,8 +42,7 @@ final class OrderChecker {
                         position);
                 if (previous != null) {
                     checkPromise(
-                            previous.offset() < commit.offset()
-                                    || ProducerExpiryLimits.mayFollowSuccessor(previous.batch(), commit),
+                            previous.offset() < commit.offset(),
                             "P5: %s is reordered: its offset is %d, and that of batch %d is %d",
                             batch,
                             commit.offset(),

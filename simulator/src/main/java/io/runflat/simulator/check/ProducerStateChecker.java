@@ -17,7 +17,7 @@ public final class ProducerStateChecker {
 
     /**
      * Called when a producer sends its oldest unacknowledged batch. Each replica that has committed the producer's
-     * earlier batches must know the producer or its expiration, because it may lead next.
+     * earlier batches must know the producer or have a page for it, because it may lead next.
      */
     public static void checkReplicas(List<SimulatedBroker> brokers, ProducedBatch batch) {
         BatchStream stream = batch.stream;
@@ -31,8 +31,8 @@ public final class ProducerStateChecker {
                 checkPromise(
                         log.getCommittedOffset() < stream.committedEndOffset
                                 || log.getProducerHistory().classifyBatch(bytes, 0) != ProducerHistory.UNKNOWN_PRODUCER
-                                || log.getProducerHistory().findExpiredEndOffset(RecordBatches.getProducerId(bytes, 0))
-                                        > 0,
+                                || log.getProducerHistory()
+                                        .mayHaveEvictedBatches(RecordBatches.getProducerId(bytes, 0)),
                         "P3: %s is in sequence, but %s does not know its producer at committed offset %d",
                         batch,
                         broker,

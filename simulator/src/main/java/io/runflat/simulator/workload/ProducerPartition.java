@@ -238,7 +238,7 @@ final class ProducerPartition {
             retryBatch(batch, false);
             return;
         }
-        producer.history.checkSequenceErrorIsJustified(batch, error, policy == ClientPolicy.JAVA);
+        producer.history.checkSequenceErrorIsJustified(batch, error);
         switch (policy) {
             case SARAMA -> failBatch(batch);
             case LIBRDKAFKA -> {

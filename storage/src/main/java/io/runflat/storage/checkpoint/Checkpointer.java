@@ -19,8 +19,10 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,6 +78,7 @@ public final class Checkpointer {
     public void startCheckpointIfNeeded() throws IOException {
         if (attempt == null
                 && (requested
+                        || services.segmentFiles().getProducerPages().needsCheckpoint()
                         || services.walWriter().getWrittenEntryBytes() - coveredEntryBytes
                                 > context.config().wal().getMaxReplayBytes()
                         || services.walFiles().needsCheckpoint(context.status().isFull()))) {
@@ -103,6 +106,10 @@ public final class Checkpointer {
         /** At most one per shard. They are written one after the other, because a log's records are consecutive. */
         private final Queue<ImageGroup> queuedGroups = new ArrayDeque<>();
 
+        /** The files that preceded all images, less those that an image lists. */
+        private final Set<Long> unusedPageFileIds =
+                services.segmentFiles().getProducerPages().listFileIds();
+
         private long syncStartMs;
         private int fileCount;
         private int completedShardCount;
@@ -119,6 +126,12 @@ public final class Checkpointer {
                     .flatMap(image -> CheckpointRecord.listRecords(image).stream())
                     .iterator();
             background.submitTask(0, () -> {
+                images.stream()
+                        .flatMap(image ->
+                                Stream.concat(Stream.of(image.history()), Stream.ofNullable(image.receivedHistory())))
+                        .flatMap(history -> history.producers().getPages().stream())
+                        .filter(page -> page.content().getUnwrittenBytes() == null)
+                        .forEach(page -> unusedPageFileIds.remove(page.content().getFileId()));
                 queuedGroups.add(new ImageGroup(records, onWritten));
                 if (queuedGroups.size() == 1) {
                     background.submitPacedTask(this::writeNextRecords);
@@ -194,6 +207,7 @@ public final class Checkpointer {
                     lastReplayStart = replayStart;
                     coveredEntryBytes = startEntryBytes;
                     services.walFiles().releaseFilesBefore(replayStart);
+                    services.segmentFiles().getProducerPages().deleteFiles(unusedPageFileIds);
                 }
             } catch (DiskFullException e) {
                 abortAttempt();

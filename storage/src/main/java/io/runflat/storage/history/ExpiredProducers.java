@@ -1,14 +1,29 @@
 package io.runflat.storage.history;
 
-/** Bounds the producers that a {@link ProducerTable} has removed: their IDs, and the offsets of their batches. */
-record ExpiredProducers(long minProducerId, long maxProducerId, long endOffset) {
-    static final ExpiredProducers NONE = new ExpiredProducers(Long.MAX_VALUE, -1, 0);
+/**
+ * Bounds the producers whose rows a {@link ProducerTable} has lost: their IDs, and the offsets of their batches. Those
+ * are the rows that a release before 0.5.0 has expired, and those of a page that is unreadable or beyond the limit.
+ *
+ * @param hasTransactionalIds whether any transactional producer can be among them. The interval omits those, because it
+ *     would otherwise extend over all new producers.
+ */
+record ExpiredProducers(long minProducerId, long maxProducerId, long endOffset, boolean hasTransactionalIds) {
+    static final ExpiredProducers NONE = new ExpiredProducers(Long.MAX_VALUE, -1, 0, false);
+    static final ExpiredProducers TRANSACTIONAL = new ExpiredProducers(Long.MAX_VALUE, -1, 0, true);
 
-    ExpiredProducers addProducer(long producerId, long batchEndOffset) {
+    ExpiredProducers addPage(ProducerPage page) {
+        return addProducers(
+                page.isTransactional()
+                        ? TRANSACTIONAL
+                        : new ExpiredProducers(page.firstProducerId(), page.lastProducerId(), page.endOffset(), false));
+    }
+
+    ExpiredProducers addProducers(ExpiredProducers other) {
         return new ExpiredProducers(
-                Math.min(minProducerId, producerId),
-                Math.max(maxProducerId, producerId),
-                Math.max(endOffset, batchEndOffset));
+                Math.min(minProducerId, other.minProducerId),
+                Math.max(maxProducerId, other.maxProducerId),
+                Math.max(endOffset, other.endOffset),
+                hasTransactionalIds || other.hasTransactionalIds);
     }
 
     long findEndOffset(long producerId) {

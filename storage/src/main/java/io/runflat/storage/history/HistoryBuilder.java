@@ -10,12 +10,14 @@ import io.runflat.storage.file.FormatVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and accumulates the pieces of a {@link HistoryImage}, apart from the tables that it will replace. */
 public final class HistoryBuilder {
     private final List<EpochMarker> markers = new ArrayList<>();
     private final ProducerTable producers = new ProducerTable();
+    private final List<ProducerPage> unqueuedPages = new ArrayList<>();
     private @Nullable TransactionTable transactions;
 
     /** The first {@code truncatedRowCount} rows have no batch at or above this offset. */
@@ -26,6 +28,12 @@ public final class HistoryBuilder {
     /** @throws io.runflat.common.MalformedDataException if the piece is invalid; this builder is then unusable */
     public HistoryBuilder addPiece(ByteBuf input, int formatVersion, long nowMs) {
         if (!input.isReadable()) {
+            return this;
+        }
+        if (formatVersion >= FormatVersion.FIFTH
+                && input.isReadable(Integer.BYTES)
+                && input.getInt(input.readerIndex()) < 0) {
+            addTaggedPiece(input.readInt(), input);
             return this;
         }
         int startIndex = markers.size();
@@ -39,6 +47,27 @@ public final class HistoryBuilder {
             transactions.addImage(TransactionImage.decodePiece(input, nowMs));
         }
         return this;
+    }
+
+    /** Offers the pages that were added since the previous call for writing, and forgets those that are refused. */
+    public void queuePages(Predicate<PageContent> tryAddPage) {
+        for (ProducerPage page : unqueuedPages) {
+            if (!tryAddPage.test(page.content())) {
+                producers.forgetPage(page);
+            }
+        }
+        unqueuedPages.clear();
+    }
+
+    private void addTaggedPiece(int tag, ByteBuf input) {
+        if (tag == HistoryImage.PAGE_TAG) {
+            ProducerPage page = ProducerPage.decodePage(input);
+            producers.getPages().addPage(page);
+            unqueuedPages.add(page);
+        } else {
+            checkFormat(tag == HistoryImage.FORGOTTEN_TRANSACTIONAL_IDS_TAG, "Unknown history piece: tag=%s", tag);
+            producers.getPages().addForgotten(ExpiredProducers.TRANSACTIONAL);
+        }
     }
 
     /**

@@ -12,10 +12,17 @@ import org.jspecify.annotations.Nullable;
  * their retry. The append time of a copy is the time at which it was made.
  */
 final class InheritedRows {
-    /** So many copies are kept beyond one per producer. */
+    /** The copies per row for which a directory at its limit of rows has memory. */
+    static final double MIN_ROW_FACTOR = 0.25;
+
+    /** A table may have so many copies beyond its share. */
+    private static final int MIN_ROW_COUNT = 4;
+
+    /** At most so many copies are kept beyond one per producer. */
     private static final int EXTRA_ROW_COUNT = 1_024;
 
     private final RowArray rows;
+    private int nextReplacedRow;
 
     InheritedRows(RowArray rows) {
         this.rows = rows;
@@ -25,10 +32,25 @@ final class InheritedRows {
         return rows;
     }
 
-    void addCopy(RowArray source, int sourceRow, long nowMs) {
-        if (rows.getRowCount() < source.getRowCount() + EXTRA_ROW_COUNT) {
-            rows.setWord(rows.copyRow(source, sourceRow), APPEND_TIME, nowMs);
+    /** At the limit, it replaces the earlier copies in turn. A retry without a copy succeeds without an offset. */
+    void addCopy(RowArray source, int sourceRow, double rowFactor, long nowMs) {
+        boolean isFull = rows.getRowCount() >= computeMaxRowCount(source, rowFactor);
+        rows.setWord(rows.copyRow(source, sourceRow), APPEND_TIME, nowMs);
+        if (isFull) {
+            nextReplacedRow %= rows.getRowCount() - 1;
+            rows.removeRow(nextReplacedRow++);
         }
+    }
+
+    void limitRows(RowArray source, double rowFactor) {
+        for (long limit = computeMaxRowCount(source, rowFactor); rows.getRowCount() > limit; ) {
+            rows.removeRow(rows.getRowCount() - 1);
+        }
+    }
+
+    private static long computeMaxRowCount(RowArray source, double rowFactor) {
+        return Math.min(
+                source.getRowCount() + EXTRA_ROW_COUNT, MIN_ROW_COUNT + (long) (rowFactor * source.getRowCount()));
     }
 
     @Nullable

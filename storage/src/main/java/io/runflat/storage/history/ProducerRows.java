@@ -4,6 +4,8 @@ import static io.runflat.common.Checks.checkFormat;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.storage.ElementCounts;
+import io.runflat.storage.file.FormatVersion;
+import java.util.List;
 
 /**
  * An immutable copy of a {@link ProducerTable}, which any thread may encode. A piece is a row count and that many rows.
@@ -19,13 +21,26 @@ public final class ProducerRows {
 
     private final RowArray rows;
     private final RowArray inheritedRows;
+    private final List<ProducerPage> pages;
     private final ExpiredProducers expired;
+
+    /** For a format without pages, whose reader has to treat their producers as forgotten. */
+    private final ExpiredProducers expiredOrEvicted;
+
     private final long captureTimeMs;
 
-    ProducerRows(RowArray rows, RowArray inheritedRows, ExpiredProducers expired, long captureTimeMs) {
+    ProducerRows(
+            RowArray rows,
+            RowArray inheritedRows,
+            List<ProducerPage> pages,
+            ExpiredProducers expired,
+            long captureTimeMs) {
         this.rows = rows;
         this.inheritedRows = inheritedRows;
+        this.pages = pages;
         this.expired = expired;
+        this.expiredOrEvicted =
+                pages.stream().reduce(expired, ExpiredProducers::addPage, ExpiredProducers::addProducers);
         this.captureTimeMs = captureTimeMs;
     }
 
@@ -41,9 +56,18 @@ public final class ProducerRows {
         return rows.getRowCount();
     }
 
+    /** These have pieces of their own in a {@link HistoryImage}. */
+    public List<ProducerPage> getPages() {
+        return pages;
+    }
+
+    boolean hasForgottenTransactionalIds() {
+        return expired.hasTransactionalIds();
+    }
+
     /** Returns 0 for an empty table. */
     public int getPieceCount() {
-        return Math.max(countPages(rows) + countPages(inheritedRows), expired.equals(ExpiredProducers.NONE) ? 0 : 1);
+        return Math.max(countPages(rows) + countPages(inheritedRows), expiredOrEvicted.endOffset() == 0 ? 0 : 1);
     }
 
     public void encodePiece(int pieceIndex, ByteBuf output, int formatVersion) {
@@ -54,9 +78,10 @@ public final class ProducerRows {
             return;
         }
         encodeTimes(rows, startRow, endRow, output);
-        output.writeLong(expired.minProducerId())
-                .writeLong(expired.maxProducerId())
-                .writeLong(expired.endOffset());
+        ExpiredProducers bounds = formatVersion < FormatVersion.FIFTH ? expiredOrEvicted : expired;
+        output.writeLong(bounds.minProducerId())
+                .writeLong(bounds.maxProducerId())
+                .writeLong(bounds.endOffset());
         int inheritedStartRow = locatePage(inheritedRows, pieceIndex - countPages(rows));
         int inheritedEndRow = locatePage(inheritedRows, pieceIndex - countPages(rows) + 1);
         encodeRows(inheritedRows, inheritedStartRow, inheritedEndRow, output, formatVersion);
@@ -103,7 +128,7 @@ public final class ProducerRows {
                 "Bounds of the expired producers are truncated: readableBytes=%s, expectedBytes=%s",
                 input.readableBytes(),
                 3 * Long.BYTES);
-        return new ExpiredProducers(input.readLong(), input.readLong(), input.readLong());
+        return new ExpiredProducers(input.readLong(), input.readLong(), input.readLong(), false);
     }
 
     private static int countPages(RowArray source) {

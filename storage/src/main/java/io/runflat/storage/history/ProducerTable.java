@@ -8,7 +8,6 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RangeChecksum;
 import io.runflat.common.RecordBatches;
-import io.runflat.common.TransactionalProducerIds;
 import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.ProducerSummary;
 import io.runflat.storage.RememberedBatch;
@@ -18,10 +17,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The last five batches of each producer, with the checksums of their records. Owned by the shard's event loop. */
+/**
+ * The last five batches of each producer, with the checksums of their records. Owned by the shard's event loop.
+ *
+ * <p>The rows of idle producers move to {@link ProducerPage}s. Appends never read those, so a producer that returns on
+ * a follower or in a replay starts a new row, which precedes the evicted one in every decision and later absorbs it.
+ */
 public final class ProducerTable implements ProducerHistory {
     private static final int MISSING = -1;
 
@@ -34,7 +39,8 @@ public final class ProducerTable implements ProducerHistory {
     private RowArray rows = new RowArray();
     private UndoLog undoLog = new UndoLog();
     private InheritedRows inherited = new InheritedRows(new RowArray());
-    private ExpiredProducers expired = ExpiredProducers.NONE;
+    private EvictedPages pages = new EvictedPages();
+    private double inheritedRowFactor = InheritedRows.MIN_ROW_FACTOR;
 
     @Override
     public long classifyBatch(long producerId, short producerEpoch, int baseSequence, int recordCount) {
@@ -61,9 +67,10 @@ public final class ProducerTable implements ProducerHistory {
             return OUT_OF_ORDER_SEQUENCE;
         }
         if (distance > rows.getRunLength(row)) {
-            // The run of a producer that has expired starts at its first batch after the expiration.
+            // The run of a producer that was evicted or forgotten can start at its first batch after that.
             boolean precedesRun = distance - recordCount >= rows.getRunLength(row);
-            return precedesRun && findExpiredEndOffset(producerId) > 0 ? OLD_DUPLICATE : OUT_OF_ORDER_SEQUENCE;
+            boolean mayHaveEarlierRun = findExpiredEndOffset(producerId) > 0 || pages.findPage(producerId) != null;
+            return precedesRun && mayHaveEarlierRun ? OLD_DUPLICATE : OUT_OF_ORDER_SEQUENCE;
         }
         int oldestSlot = rows.locateSlot(row, rows.getBatchCount(row) - 1);
         int ringLength = (nextSequence - rows.getBaseSequence(row, oldestSlot)) & Integer.MAX_VALUE;
@@ -86,7 +93,59 @@ public final class ProducerTable implements ProducerHistory {
 
     @Override
     public long findExpiredEndOffset(long producerId) {
-        return expired.findEndOffset(producerId);
+        return pages.getForgotten().findEndOffset(producerId);
+    }
+
+    @Override
+    public boolean hasForgottenTransactionalProducers() {
+        return pages.getForgotten().hasTransactionalIds();
+    }
+
+    @Override
+    public boolean mayHaveEvictedBatches(long producerId) {
+        return findEvictedPage(producerId) != null;
+    }
+
+    /** Returns the page that may have some of the producer's last five batches which its row lacks. */
+    public @Nullable ProducerPage findEvictedPage(long producerId) {
+        int row = findRow(producerId);
+        boolean isComplete = row != MISSING
+                && rows.getBatchCount(row) > 0
+                && (rows.getBatchCount(row) == RING_SIZE || rows.getRunLength(row) == rows.getNextSequence(row));
+        return isComplete ? null : pages.findPage(producerId);
+    }
+
+    /** Adds what {@code page} has of the producer to its row. Returns false if the page has nothing. */
+    public boolean restoreRow(long producerId, ProducerPage page, byte[] pageBytes, long nowMs) {
+        RowArray evicted = page.decodeRows(pageBytes, id -> id == producerId);
+        if (evicted.getRowCount() == 0 || evicted.getBatchCount(0) == 0) {
+            return false;
+        }
+        int row = findRow(producerId);
+        if (row != MISSING && rows.getBatchCount(row) > 0) {
+            rows.prependBatches(row, evicted, 0);
+            return true;
+        }
+        if (row != MISSING) {
+            removeRow(row);
+        }
+        row = rows.copyRow(evicted, 0);
+        rows.setWord(row, APPEND_TIME, nowMs);
+        getRowIndex().put(producerId, row);
+        return true;
+    }
+
+    public List<ProducerPage> listPages() {
+        return pages.listPages();
+    }
+
+    /** Keeps only the bounds of {@code page}. Returns false if the table no longer has it. */
+    public boolean forgetPage(ProducerPage page) {
+        boolean isRemoved = pages.removePage(page);
+        if (isRemoved) {
+            pages.addForgotten(ExpiredProducers.NONE.addPage(page));
+        }
+        return isRemoved;
     }
 
     @Override
@@ -153,50 +212,42 @@ public final class ProducerTable implements ProducerHistory {
         for (int row = firstRow; row < rows.getRowCount(); row++) {
             rows.removeBatchesFrom(row, offset);
         }
-    }
-
-    /** Removes the {@link InheritedRows} that were copied before {@code cutoffMs}. */
-    public void expireInheritedRows(long cutoffMs) {
-        inherited.expireRows(cutoffMs);
-    }
-
-    public void expireProducers(long cutoffMs, long committedOffset) {
-        expireProducers(cutoffMs, committedOffset, TransactionTable.EMPTY);
+        pages.removeBatchesFrom(offset);
     }
 
     /**
-     * Removes the producers whose last append was before {@code cutoffMs} and is below {@code committedOffset}, unless
-     * {@code transactions} still has them.
+     * Removes the {@link InheritedRows} that were copied before {@code cutoffMs}, and limits the others to about
+     * {@code rowFactor} per row from now on.
      */
-    public void expireProducers(long cutoffMs, long committedOffset, TransactionHistory transactions) {
-        int previousCount = rows.getRowCount();
-        for (int row = previousCount - 1; row >= 0; row--) {
+    public void expireInheritedRows(long cutoffMs, double rowFactor) {
+        inheritedRowFactor = rowFactor;
+        inherited.expireRows(cutoffMs);
+        inherited.limitRows(rows, rowFactor);
+    }
+
+    /**
+     * Selects the producers whose last append was before {@code cutoffMs} and is below {@code committedOffset}, unless
+     * {@code transactions} still has them. Removes the rows that have no batch.
+     */
+    public ProducerEviction startEviction(long cutoffMs, long committedOffset, TransactionHistory transactions) {
+        LongStream.Builder producerIds = LongStream.builder();
+        for (int row = rows.getRowCount() - 1; row >= 0; row--) {
             long producerId = rows.getWord(row, PRODUCER_ID);
-            boolean isTransactional = TransactionalProducerIds.isTransactional(producerId);
-            boolean isExpired = rows.getWord(row, APPEND_TIME) < cutoffMs
-                    && rows.getBaseOffset(row, rows.getNewestSlot(row)) < committedOffset
-                    && !(isTransactional && transactions.findProducer(producerId) != null);
-            // A transactional ID would extend the interval of expired IDs over all new producers.
-            if (isExpired && !isTransactional && rows.getBatchCount(row) > 0) {
-                int slot = rows.getNewestSlot(row);
-                expired =
-                        expired.addProducer(producerId, rows.getBaseOffset(row, slot) + rows.getRecordCount(row, slot));
-            }
-            if (isExpired || rows.getBatchCount(row) == 0) {
+            if (rows.getBatchCount(row) == 0) {
                 removeRow(row);
+            } else if (isIdle(row, cutoffMs, committedOffset) && transactions.findProducer(producerId) == null) {
+                producerIds.add(producerId);
             }
         }
-        if (rows.getRowCount() < previousCount
-                && rows.getRowCount() < getRowIndex().capacity() / 8) {
-            getRowIndex().compact();
-        }
+        return new ProducerEviction(this, producerIds.build().sorted().toArray(), cutoffMs, committedOffset);
     }
 
     /** Returns the rows as of the committed offset, without copying them. */
     public ProducerRows captureCommittedRows(long nowMs) {
         InheritedRows committed = new InheritedRows(inherited.getRows().createCopy());
         committed.removeBatchesFrom(undoLog.getFirstOffset());
-        return new ProducerRows(copyCommittedRows(), committed.getRows(), expired, nowMs);
+        return new ProducerRows(
+                copyCommittedRows(), committed.getRows(), pages.listPages(), pages.getForgotten(), nowMs);
     }
 
     /** Returns the remembered committed batches that start in the range, in offset order. */
@@ -229,10 +280,15 @@ public final class ProducerTable implements ProducerHistory {
         }
         if (formatVersion != FormatVersion.FIRST && input.isReadable()) {
             ProducerRows.decodeTimes(rows, startRow, input);
-            expired = ProducerRows.decodeExpired(input);
+            pages.addForgotten(ProducerRows.decodeExpired(input));
             int inheritedStartRow = inherited.getRows().getRowCount();
             ProducerRows.decodeRows(inherited.getRows(), input, formatVersion, nowMs);
             ProducerRows.decodeTimes(inherited.getRows(), inheritedStartRow, input);
+        }
+        if (formatVersion < FormatVersion.FIFTH) {
+            // Earlier releases neither recorded those expirations, nor limited the copies of a directory.
+            pages.addForgotten(ExpiredProducers.TRANSACTIONAL);
+            inherited.limitRows(rows, inheritedRowFactor);
         }
     }
 
@@ -242,7 +298,30 @@ public final class ProducerTable implements ProducerHistory {
         rowsByProducerId = other.rowsByProducerId;
         undoLog = other.undoLog;
         inherited = other.inherited;
-        expired = other.expired;
+        pages = other.pages;
+    }
+
+    EvictedPages getPages() {
+        return pages;
+    }
+
+    /** Moves the producer's row to the end of {@code target} if it is still idle, after absorbing its row there. */
+    void moveIdleRow(long producerId, long cutoffMs, long committedOffset, RowArray target, int targetRow) {
+        int row = findRow(producerId);
+        if (row == MISSING || !isIdle(row, cutoffMs, committedOffset)) {
+            return;
+        }
+        int movedRow = target.copyRow(rows, row);
+        if (targetRow >= 0) {
+            target.prependBatches(movedRow, target, targetRow);
+        }
+        removeRow(row);
+    }
+
+    private boolean isIdle(int row, long cutoffMs, long committedOffset) {
+        return rows.getBatchCount(row) > 0
+                && rows.getWord(row, APPEND_TIME) < cutoffMs
+                && rows.getBaseOffset(row, rows.getNewestSlot(row)) < committedOffset;
     }
 
     private static BatchSequence readSequence(ByteBuf buffer, int index) {
@@ -265,7 +344,7 @@ public final class ProducerTable implements ProducerHistory {
             return;
         }
         if (rows.getBatchCount(row) > 0 && rows.getBaseOffset(row, rows.getNewestSlot(row)) < epochStartOffset) {
-            inherited.addCopy(rows, row, nowMs);
+            inherited.addCopy(rows, row, inheritedRowFactor, nowMs);
         }
         boolean continuesRing =
                 batch.producerEpoch() == rows.getEpoch(row) && batch.baseSequence() == rows.getNextSequence(row);
@@ -301,6 +380,9 @@ public final class ProducerTable implements ProducerHistory {
         rows.removeRow(row);
         if (row < rows.getRowCount()) {
             getRowIndex().put(rows.getWord(row, PRODUCER_ID), row);
+        }
+        if (rows.getRowCount() < getRowIndex().capacity() / 8) {
+            getRowIndex().compact();
         }
     }
 

@@ -90,7 +90,42 @@ final class RowArray {
                 pages[rowCount / PAGE_ROW_COUNT], locateRow(rowCount), getWritablePage(row), locateRow(row), rowWords);
         if (rowCount % PAGE_ROW_COUNT == 0) {
             pages = Arrays.copyOf(pages, rowCount / PAGE_ROW_COUNT);
+        } else if (2 * locateRow(rowCount) < pages[pages.length - 1].length) {
+            // The quota counts rows, so a table must not keep the capacity of its peak.
+            int usedRowCount = rowCount % PAGE_ROW_COUNT;
+            pages[pages.length - 1] =
+                    Arrays.copyOf(pages[pages.length - 1], (usedRowCount + usedRowCount / 2) * rowWords);
         }
+    }
+
+    /** Extends the row's run and ring backwards, if the run continues that of the row of {@code source}. */
+    void prependBatches(int row, RowArray source, int sourceRow) {
+        int runStart = (getNextSequence(row) - (int) getRunLength(row)) & Integer.MAX_VALUE;
+        int batchCount = getBatchCount(row);
+        int oldestSlot = locateSlot(row, batchCount - 1);
+        if (source.getBatchCount(sourceRow) == 0
+                || source.getEpoch(sourceRow) != getEpoch(row)
+                || source.getNextSequence(sourceRow) != runStart
+                || source.getBaseOffset(sourceRow, source.getNewestSlot(sourceRow)) >= getBaseOffset(row, oldestSlot)) {
+            return;
+        }
+        int addedCount = getBaseSequence(row, oldestSlot) == runStart
+                ? Math.min(RING_SIZE - batchCount, source.getBatchCount(sourceRow))
+                : 0;
+        for (int age = 0; age < addedCount; age++) {
+            int slot = locateSlot(row, batchCount + age);
+            int sourceSlot = source.locateSlot(sourceRow, age);
+            setBatch(
+                    row,
+                    slot,
+                    source.getBaseOffset(sourceRow, sourceSlot),
+                    source.getBaseSequence(sourceRow, sourceSlot),
+                    source.getRecordCount(sourceRow, sourceSlot),
+                    source.getChecksum(sourceRow, sourceSlot));
+            setLogAppendTimeMs(row, slot, source.getLogAppendTimeMs(sourceRow, sourceSlot));
+        }
+        long runLength = getRunLength(row) + source.getRunLength(sourceRow);
+        setState(row, runLength, getEpoch(row), batchCount + addedCount, getNewestSlot(row));
     }
 
     long getWord(int row, int wordIndex) {

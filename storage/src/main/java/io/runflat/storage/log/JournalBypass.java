@@ -216,7 +216,7 @@ final class JournalBypass implements WalBypass {
         if (droppedBytes > 0) {
             CodeProbes.recordHit("storage.bypass_journaled_as_skip");
             journal.logDroppedBatches(
-                    state.createSnapshot(tail.getCommittedOffset(), shard.getTickTimeMs()), droppedBytes);
+                    HistorySnapshot.createSnapshot(shard, state, tail.getCommittedOffset()), droppedBytes);
             droppedBytes = 0;
         }
         // Replication infers from a durable batch that each earlier start offset is durable.

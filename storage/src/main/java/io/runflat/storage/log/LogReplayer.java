@@ -12,6 +12,7 @@ import io.runflat.storage.LogOutline;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.RemoteHead;
 import io.runflat.storage.file.FormatVersion;
+import io.runflat.storage.history.HistoryBuilder;
 import io.runflat.storage.memory.BatchRun;
 import io.runflat.storage.memory.MemoryBudget;
 import io.runflat.storage.memory.ShardMemory;
@@ -78,6 +79,10 @@ public final class LogReplayer {
 
     public void restoreImage(ByteBuf state, ImageParts parts, int formatVersion) throws IOException {
         LogState log = addLog(LogCodec.decodePartitionId(state), state.readLong());
+        queuePages(parts.history);
+        if (parts.receivedHistory != null) {
+            queuePages(parts.receivedHistory);
+        }
         LogCodec.restoreImage(log, state, parts, formatVersion, nowMs);
         log.removeSegmentsBelowStart();
         flushIfOverBudget(log);
@@ -122,7 +127,7 @@ public final class LogReplayer {
                 log.replayLowerStart(payload.readLong(), payload.readLong(), LogOutline.readFrom(payload));
             case SNAPSHOT_PIECE -> {
                 int pieceFormatVersion = payload.readByte();
-                log.addSnapshotPiece(payload.readBoolean(), payload, pieceFormatVersion, nowMs);
+                queuePages(log.addSnapshotPiece(payload.readBoolean(), payload, pieceFormatVersion, nowMs));
             }
             case RESET -> {
                 LogPosition start = LogCodec.decodePosition(payload);
@@ -162,6 +167,18 @@ public final class LogReplayer {
         log.discardData(0);
         logsByPartition.remove(log.partitionId);
         logsById.remove(log.logId);
+    }
+
+    /** The snapshots in the WAL may have more pages of producer rows than the heap can hold. */
+    private void queuePages(HistoryBuilder history) throws IOException {
+        try {
+            if (!diskFull) {
+                segmentFiles.getProducerPages().writeExcessPages();
+            }
+        } catch (DiskFullException e) {
+            diskFull = true;
+        }
+        history.queuePages(segmentFiles.getProducerPages()::tryAddPage);
     }
 
     /** The WAL may be larger than the memory budget. On a full disk, the budget is exceeded instead. */

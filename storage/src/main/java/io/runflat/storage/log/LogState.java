@@ -10,7 +10,6 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.EpochMarker;
 import io.runflat.storage.LogOutline;
-import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.OpenTransaction;
@@ -418,12 +417,6 @@ public final class LogState {
         tail.resetTo(newEndOffset);
         integrity.removeDamage(0, Long.MAX_VALUE);
         return extents.removeAll();
-    }
-
-    /** {@code offset} is a batch boundary from the first batch to the committed offset. */
-    LogSnapshot createSnapshot(long offset, long nowMs) {
-        return new HistorySnapshot(
-                new LogPosition(epochs.findEpochOfOffset(offset), offset), captureHistory(offset, nowMs));
     }
 
     /** Has no visible effect before {@link #installReceivedHistory}. An invalid piece discards the earlier ones. */

@@ -47,6 +47,13 @@ public final class ProducerQuota {
         return chargedRowCount <= retainedRowCount;
     }
 
+    /**
+     * Returns how many copies of each row the logs may keep across elections. All copies add a quarter to the limit.
+     */
+    synchronized double getInheritedRowFactor() {
+        return maxTopicRowCount / 2.0 / Math.max(1, chargedRowCount);
+    }
+
     private long getRowCount(TopicId topicId) {
         return rowCounts.getOrDefault(topicId, 0L);
     }

@@ -15,6 +15,7 @@ import io.runflat.storage.WorkClass;
 import io.runflat.storage.io.DelayProbe;
 import io.runflat.storage.io.DirectoryIoStatus;
 import io.runflat.storage.memory.ShardMemory;
+import io.runflat.storage.segment.ProducerPageFiles;
 import io.runflat.storage.segment.ReadResult;
 import io.runflat.storage.segment.Segment;
 import io.runflat.storage.wal.WalSubmitter;
@@ -144,7 +145,11 @@ public final class ShardLogStore implements LogStore {
 
     @Override
     public void requestBudget(WorkClass workClass, long sizeBytes, Runnable onGranted) {
-        services.context().budget().requestBytes(workClass, sizeBytes, () -> loop.execute(onGranted));
+        // This slows a snapshot to the speed at which its pages of producer rows are written.
+        ProducerPageFiles pageFiles = services.segmentFiles().getProducerPages();
+        services.context()
+                .budget()
+                .requestBytes(workClass, sizeBytes, () -> pageFiles.runAfterBacklog(() -> loop.execute(onGranted)));
     }
 
     @Override
@@ -268,7 +273,7 @@ public final class ShardLogStore implements LogStore {
             areSummariesDue = true;
         }
         areSummariesDue = areSummariesDue && abortSummarizer.summarizeEntries(logs.values());
-        shard.producerExpirer.expireIfDue(this::iterateStates, shard.getTickTimeMs());
+        shard.producerExpirer.expireIfDue(logs.values(), shard.getTickTimeMs());
     }
 
     private void applyRetention(List<WalBackedLog> slice) {

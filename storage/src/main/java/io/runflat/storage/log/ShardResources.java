@@ -21,6 +21,7 @@ final class ShardResources {
     final ShardMemory memory;
     final WalSubmitter submitter;
     final ProducerExpirer producerExpirer;
+    final ProducerPageLoader pageLoader;
 
     /** Segments whose removal is not yet durable, in WAL order. */
     private final Queue<List<Segment>> pendingDeletions = new ArrayDeque<>();
@@ -35,7 +36,8 @@ final class ShardResources {
         this.memory = memory;
         this.submitter = new WalSubmitter(loop, services.walWriter());
         updateTickTime();
-        this.producerExpirer = new ProducerExpirer(config, services.producerQuota(), tickTimeMs);
+        this.producerExpirer = new ProducerExpirer(this);
+        this.pageLoader = new ProducerPageLoader(services, loop);
     }
 
     /** Thread-safe. */

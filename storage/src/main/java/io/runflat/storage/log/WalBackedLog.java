@@ -22,6 +22,7 @@ import io.runflat.storage.OffsetRange;
 import io.runflat.storage.OpenTransaction;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ProducerHistory;
+import io.runflat.storage.ProducerLookup;
 import io.runflat.storage.ReadStatus;
 import io.runflat.storage.RemoteHead;
 import io.runflat.storage.SnapshotPiece;
@@ -31,6 +32,7 @@ import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.history.HistoryBuilder;
 import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.memory.TailChunk;
+import io.runflat.storage.segment.ProducerPageFiles;
 import io.runflat.storage.segment.Segment;
 import io.runflat.storage.wal.EntryHeader;
 import java.util.List;
@@ -157,6 +159,11 @@ final class WalBackedLog implements PartitionLog {
     }
 
     @Override
+    public ProducerLookup createProducerLookup(long producerId) {
+        return new EvictedRowLookup(core, producerId);
+    }
+
+    @Override
     public TransactionHistory getTransactionHistory() {
         return state.getTransactionHistory();
     }
@@ -269,12 +276,12 @@ final class WalBackedLog implements PartitionLog {
 
     @Override
     public LogSnapshot createSnapshot() {
-        return state.createSnapshot(state.getFirstBatchOffset(), shard.getTickTimeMs());
+        return HistorySnapshot.createSnapshot(shard, state, state.getFirstBatchOffset());
     }
 
     @Override
     public LogSnapshot createCommittedSnapshot() {
-        return state.createSnapshot(getCommittedOffset(), shard.getTickTimeMs());
+        return HistorySnapshot.createSnapshot(shard, state, getCommittedOffset());
     }
 
     @Override
@@ -287,10 +294,15 @@ final class WalBackedLog implements PartitionLog {
         long nowMs = shard.getTickTimeMs();
         HistoryBuilder history = state.addSnapshotPiece(
                 piece.isFirst(), Unpooled.wrappedBuffer(piece.history()), piece.formatVersion(), nowMs);
+        ProducerPageFiles pageFiles = shard.services.segmentFiles().getProducerPages();
+        history.queuePages(pageFiles::tryAddPage);
+        pageFiles.startWriting();
         // Done for each piece, so that installing the history does not visit all rows in one turn of the loop.
         history.removeBatchesFrom(piece.start().offset());
         journal.logSnapshotPiece(piece);
-        receivedSnapshot = piece.isLast() ? new HistorySnapshot(piece.start(), history.createImage(nowMs)) : null;
+        receivedSnapshot = piece.isLast()
+                ? new HistorySnapshot(shard.pageLoader, state, piece.start(), history.createImage(nowMs))
+                : null;
         return receivedSnapshot;
     }
 

@@ -37,6 +37,7 @@ public final class SegmentFiles {
     private final DirectoryContext context;
     private final AtomicLong nextSegmentId;
     private final SharedFiles sharedFiles;
+    private final ProducerPageFiles producerPages;
     private final SequencedSet<Path> unsyncedFiles = new LinkedHashSet<>();
     private final Queue<Path> filesToDelete = new ArrayDeque<>();
 
@@ -45,6 +46,17 @@ public final class SegmentFiles {
         this.context = context;
         this.nextSegmentId = new AtomicLong(firstSegmentId);
         this.sharedFiles = new SharedFiles(context);
+        this.producerPages = new ProducerPageFiles(context, this);
+    }
+
+    /** Thread-safe. */
+    public ProducerPageFiles getProducerPages() {
+        return producerPages;
+    }
+
+    /** Thread-safe. */
+    long createFileId() {
+        return nextSegmentId.getAndIncrement();
     }
 
     public SharedFiles getSharedFiles() {
@@ -73,7 +85,7 @@ public final class SegmentFiles {
 
     /** Describes an empty segment and touches no file. Thread-safe. */
     public Segment createSegment(PartitionId partitionId, long baseOffset) {
-        long id = nextSegmentId.getAndIncrement();
+        long id = createFileId();
         long nowMs = context.clock().getWallClockMs();
         int intervalBytes = context.config().segments().indexIntervalBytes();
         return new Segment(
@@ -96,7 +108,11 @@ public final class SegmentFiles {
     }
 
     void recordUnsyncedWrite(Segment segment) {
-        unsyncedFiles.add(getDataPath(context, segment));
+        recordUnsyncedFile(getDataPath(context, segment));
+    }
+
+    void recordUnsyncedFile(Path path) {
+        unsyncedFiles.add(path);
     }
 
     public List<Path> getUnsyncedFiles() {
@@ -169,6 +185,9 @@ public final class SegmentFiles {
             if (id.isPresent() && suffix.equals(Segment.SORT_SUFFIX)) {
                 // Not as an orphan: a queued deletion could remove the file of the next pass.
                 context.fileSystem().deleteIfExists(getDirectory(context).resolve(name));
+            }
+            if (id.isPresent() && suffix.equals(ProducerPageFiles.SUFFIX)) {
+                producerPages.addFile(id.getAsLong());
             }
             if (id.isEmpty() || !SUFFIXES.contains(suffix)) {
                 continue;

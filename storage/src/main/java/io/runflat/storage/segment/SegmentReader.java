@@ -4,12 +4,14 @@ import io.runflat.common.EventLoop;
 import io.runflat.common.file.FileHandle;
 import io.runflat.storage.BatchVisitor;
 import io.runflat.storage.EpochHistory;
+import io.runflat.storage.history.PageContent;
 import io.runflat.storage.io.DirectoryContext;
 import io.runflat.storage.io.MonitoredLoop;
 import io.runflat.storage.memory.MemoryBudget;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs queries on the read loops. Callers first charge a query's cost to the background budget. A file is open only
@@ -20,9 +22,11 @@ public final class SegmentReader {
     private final MemoryBudget budget;
     private final List<ReadBuffer> readBuffers;
     private final UnsortedSegments unsortedSegments;
+    private final ProducerPageFiles producerPages;
 
     public SegmentReader(DirectoryContext context, MemoryBudget budget, SegmentFiles files, List<EventLoop> readLoops) {
         this.unsortedSegments = files.getSharedFiles().getUnsortedSegments();
+        this.producerPages = files.getProducerPages();
         this.context = context;
         this.budget = budget;
         this.readBuffers = readLoops.stream()
@@ -65,6 +69,23 @@ public final class SegmentReader {
                 }
             }
             callback.accept(result);
+        });
+    }
+
+    /** {@code callback} runs on any thread, unless the directory stops. It gets null for a missing or corrupt file. */
+    public void submitPageRead(PageContent content, Consumer<byte @Nullable []> callback) {
+        if (context.status().isStopped()) {
+            return;
+        }
+        ReadBuffer buffer = findLeastBusyBuffer();
+        buffer.getLoop().submitTask(0, () -> {
+            try {
+                if (!context.status().isStopped()) {
+                    callback.accept(producerPages.readPage(content, buffer));
+                }
+            } catch (IOException e) {
+                context.status().failDirectory(e);
+            }
         });
     }
 
