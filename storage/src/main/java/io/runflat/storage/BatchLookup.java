@@ -6,6 +6,14 @@ public sealed interface BatchLookup {
 
     record NotFound() implements BatchLookup {}
 
-    /** The data could not be read; the caller may retry. */
-    record Failed() implements BatchLookup {}
+    /**
+     * The data could not be read; the caller may retry.
+     *
+     * @param searchedOffset for a {@link TimestampQuery.AtLeast}, no batch that the query covers matches below it
+     */
+    record Failed(long searchedOffset) implements BatchLookup {
+        public Failed() {
+            this(0);
+        }
+    }
 }

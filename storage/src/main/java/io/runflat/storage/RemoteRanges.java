@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
 public interface RemoteRanges {
     /**
      * Stores {@code head} and its log start in one WAL entry, if it ends above the current head and the log start,
-     * within the committed offsets, and matches the epoch history. Returns whether it did. During a {@link WalBypass},
-     * it does not.
+     * within the committed offsets, and matches the epoch history. Returns whether it did.
      */
     boolean adoptHead(RemoteHead head);
 

@@ -7,7 +7,8 @@ package io.runflat.storage;
  *
  * <p>Before any other mutation, and for a checkpoint, the log journals what it has bypassed: a skip for the dropped
  * batches, and then the others. A marker, a truncation, a snapshot or a lost range also ends the bypass. While drops
- * are allowed, a new start offset or integrity state is journaled only once the WAL's earlier entries are durable.
+ * are allowed, a new start offset, remote head or integrity state is journaled only once the WAL's earlier entries are
+ * durable.
  */
 public interface WalBypass {
     boolean isActive();

@@ -152,16 +152,28 @@ final class RemoteRangesTest {
         assertThat(source.getRanges().isComplete()).isTrue();
     }
 
-    @Test
-    void rejectsAHeadDuringABypass() {
+    /** The head's entry must follow the batches that it covers, or their skip. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void headOfABypassIsDurableOnlyWithTheOffsetsThatItCovers(boolean allowsDrops) {
         source.getBypass().startBypass();
         storage.appendBatch(source, BATCH_SIZE);
         source.advanceCommittedOffset(301);
+        if (allowsDrops) {
+            source.getBypass().allowDrops();
+        }
+        adoptHead(source, 301, 120);
+        RemoteHead head = source.getRemoteHead();
+        storage.appendBatch(source, BATCH_SIZE);
+        storage.scheduler.runForMs(100);
+        assertThat(source.getBypass().isActive()).isTrue();
+        storage.restartAfterPowerLoss();
 
-        assertThat(source.getRanges().getRemote().adoptHead(createHead(source, 301, 0)))
-                .isFalse();
-        source.getBypass().endBypass();
-        adoptHead(source, 301, 0);
+        PartitionLog log = storage.findLog(0);
+        assertThat(log.getRemoteHead()).isEqualTo(head);
+        assertThat(log.getStartOffset()).isEqualTo(120);
+        assertThat(log.getCommittedOffset()).isEqualTo(301);
+        assertThat(log.getRanges().isComplete()).isTrue();
     }
 
     @Test

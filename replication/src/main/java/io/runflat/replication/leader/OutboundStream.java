@@ -395,7 +395,7 @@ final class OutboundStream implements ReplicationSender.Stream {
             // skip.
             status = ReadStatus.FAILED;
         } else if (sentOffset < endOffset && maxBytes > 0) {
-            status = log.read(sentOffset, endOffset, maxBytes, true, new DataSink(message));
+            status = readBatches(endOffset, maxBytes, new DataSink(message));
         }
         LeaderMessages.finishData(message, batchesIndex);
         if (status == ReadStatus.LOST && TailJoinPolicy.hasLostTransactions(log, sentOffset)) {
@@ -406,6 +406,24 @@ final class OutboundStream implements ReplicationSender.Stream {
             return ReadStatus.OK;
         }
         return status;
+    }
+
+    /**
+     * An ISR member cannot skip, and cannot leave the ISR without a controller. So it gets the offsets that this log
+     * has evicted or dropped from another copy, unless compaction may have changed that.
+     */
+    private ReadStatus readBatches(long endOffset, int maxBytes, BatchSink sink) {
+        ReadStatus status = log.read(sentOffset, endOffset, maxBytes, true, sink);
+        if (status != ReadStatus.ABSENT
+                || !follower.isMember()
+                || replica.getTopic().config().isCompacted()) {
+            return status;
+        }
+        CodeProbes.recordHit("replication.member_served_from_other_copy");
+        status = replica.getReader()
+                .read(sentOffset, Math.min(endOffset, log.getCommittedOffset()), maxBytes, true, sink);
+        // The leader's tick repeats a failed read. A peer's response does not schedule the streams.
+        return status == ReadStatus.OK ? status : ReadStatus.FAILED;
     }
 
     private void writeLostRange(ByteBuf message, LostRange lost) {

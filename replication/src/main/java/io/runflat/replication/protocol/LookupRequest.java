@@ -51,12 +51,14 @@ public record LookupRequest(PartitionId partitionId, TimestampQuery query, long 
     }
 
     public static int getResponseBytes(BatchLookup result) {
-        return Byte.BYTES + (result instanceof BatchLookup.Found(byte[] batch) ? batch.length : 0);
+        return Byte.BYTES + (result instanceof BatchLookup.Found(byte[] batch) ? batch.length : Long.BYTES);
     }
 
     public static ByteBuf writeResponse(ByteBuf message, BatchLookup result) {
         return switch (result) {
-            case BatchLookup.Failed _ -> message.writeByte(FAILED);
+            // Since version 5, a failure has the offset. Earlier releases ignore it.
+            case BatchLookup.Failed(long searchedOffset) ->
+                message.writeByte(FAILED).writeLong(searchedOffset);
             case BatchLookup.NotFound _ -> message.writeByte(NOT_FOUND);
             case BatchLookup.Found(byte[] batch) -> message.writeByte(FOUND).writeBytes(batch);
         };
@@ -73,8 +75,11 @@ public record LookupRequest(PartitionId partitionId, TimestampQuery query, long 
     private BatchLookup readResponse(ByteBuf message) {
         Fields.requireBytes(message, Byte.BYTES);
         byte status = message.readByte();
-        if (status == FAILED || status == NOT_FOUND) {
-            return status == FAILED ? new BatchLookup.Failed() : new BatchLookup.NotFound();
+        if (status == FAILED) {
+            return new BatchLookup.Failed(message.isReadable(Long.BYTES) ? message.readLong() : 0);
+        }
+        if (status == NOT_FOUND) {
+            return new BatchLookup.NotFound();
         }
         checkFormat(
                 status == FOUND

@@ -33,9 +33,6 @@ final class LogUploader {
     private final CommitTimeBound commitTime;
 
     private @Nullable RangeUpload upload;
-    /** A head that the log could not adopt during a WAL bypass. */
-    private @Nullable RemoteHead pendingHead;
-
     private long waitingSinceMs = NOT_WAITING;
     /** An incomplete ISR member has skipped no offset at or above this one. */
     private long requiredOffset;
@@ -59,12 +56,12 @@ final class LogUploader {
     }
 
     void checkBacklog() {
-        if (pendingHead != null && !log.getBypass().isActive()) {
-            adoptHead(pendingHead);
-        }
         if (upload != null && upload.isOutdated()) {
             upload.abort();
             upload = null;
+        }
+        if (upload != null) {
+            upload.retryStalledRead();
         }
         long committedOffset = log.getCommittedOffset();
         commitTime.recordCommit(committedOffset, remoteRanges.getClusterTime());
@@ -111,10 +108,7 @@ final class LogUploader {
         // Without a controller there is no reading to wait for. The time of a later object then bounds this one's.
         boolean hasTime = shard.hasLease() && remoteRanges.getClusterTime() != null;
         long endOffset = hasTime ? Math.min(stableOffset, commitTime.getEndOffset()) : stableOffset;
-        if (upload != null
-                || pendingHead != null
-                || baseOffset >= endOffset
-                || log.getBypass().isActive()) {
+        if (upload != null || baseOffset >= endOffset) {
             return;
         }
         long sizeBytes = estimateBytes(baseOffset, endOffset);
@@ -151,18 +145,9 @@ final class LogUploader {
         }
         CodeProbes.recordHit("replication.object_uploaded");
         creditBytes = Math.max(0, creditBytes - estimateBytes(baseOffset, head.getEndOffset()));
-        if (log.getBypass().isActive()) {
-            pendingHead = head;
-        } else {
-            adoptHead(head);
-            startUploadIfDue();
-        }
-    }
-
-    private void adoptHead(RemoteHead head) {
-        pendingHead = null;
         replica.adoptRemoteHead(head);
         waitingSinceMs = NOT_WAITING;
+        startUploadIfDue();
     }
 
     private long getBaseOffset() {

@@ -7,7 +7,6 @@ import io.runflat.storage.LostRange;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RangeData;
-import io.runflat.storage.RangeEncoding;
 import io.runflat.storage.RemoteHead;
 import io.runflat.storage.RemoteLog;
 import io.runflat.storage.RemoteUpload;
@@ -18,15 +17,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies a prefix of a range of committed offsets into one object. It ends early at an absent or corrupt offset, which
- * the replica first fetches from a peer. Owned by the shard's event loop.
+ * Copies a prefix of a range of committed offsets into one object. It ends early at an offset that no replica supplies
+ * now. Owned by the shard's event loop.
  */
 final class RangeUpload {
     private final PartitionLog log;
     private final int leaderEpoch;
     private final OffsetRange range;
     private final long rangeCommitTimeMs;
-    private final WorkClass workClass;
+    private final UploadSource source;
     private final Consumer<@Nullable RemoteHead> callback;
     private final @Nullable RemoteHead previousHead;
     /** No object need have the offsets below it, so the head must carry this value, and not the committed log start. */
@@ -54,7 +53,7 @@ final class RangeUpload {
         this.leaderEpoch = replica.getInfo().leaderEpoch();
         this.range = range;
         this.rangeCommitTimeMs = rangeCommitTimeMs;
-        this.workClass = workClass;
+        this.source = new UploadSource(replica, workClass);
         this.callback = callback;
         this.previousHead = log.getRemoteHead();
         this.logStartOffset = log.getStartOffset();
@@ -84,9 +83,15 @@ final class RangeUpload {
         return log.getStartOffset() > logStartOffset && log.getStartOffset() >= range.startOffset();
     }
 
+    /** See {@link UploadSource#retryStalledRead}. */
+    void retryStalledRead() {
+        source.retryStalledRead();
+    }
+
     /** The callback does not run afterwards. */
     void abort() {
         aborted = true;
+        source.close();
         if (upload != null) {
             upload.abortUpload();
         }
@@ -98,10 +103,7 @@ final class RangeUpload {
             finishUpload(target);
             return;
         }
-        log.getRanges().readRange(offset, range.endOffset(), RangeEncoding.STORED, workClass, data -> {
-            if (aborted) {
-                return;
-            }
+        source.readPiece(new OffsetRange(offset, range.endOffset()), data -> {
             if (appendPiece(target, offset, data)) {
                 readNextPiece(target);
             } else {
@@ -136,6 +138,7 @@ final class RangeUpload {
     }
 
     private void finishUpload(RemoteUpload target) {
+        source.close();
         long endOffset = target.getEndOffset();
         if (endOffset <= Math.max(range.startOffset(), log.getStartOffset())) {
             target.abortUpload();

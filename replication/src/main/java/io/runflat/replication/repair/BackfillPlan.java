@@ -67,7 +67,7 @@ final class BackfillPlan implements FetchPlan {
         return target;
     }
 
-    /** A leader does not wait, since it can upload only what it holds. */
+    /** A leader does not wait, since consumers read from it. */
     private boolean isAwaitingUpload() {
         RemoteLogStore store = replica.findRemoteStore();
         ShardContext shard = replica.getShard();

@@ -6,6 +6,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.replication.protocol.RangeRequest.Purpose;
+import io.runflat.replication.state.PeerBatchSource;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.LogRanges;
 import io.runflat.storage.OffsetRange;
@@ -16,13 +17,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads batches from the peers without storing them, for the key map of compaction or for a consumer. It accepts only
- * data that a backfill could store. Owned by the shard's event loop.
+ * Reads batches from the peers without storing them, for the key map of compaction, a consumer or an upload. It accepts
+ * only data that a backfill could store. Owned by the shard's event loop.
  */
-public final class PeerBatchReader {
-    /** Consecutive batches that span {@code range}. The receiver releases {@code batches}, which is off the heap. */
-    public record Result(ByteBuf batches, OffsetRange range) {}
-
+public final class PeerBatchReader implements PeerBatchSource {
     private final ReplicaState replica;
     private final RangePeers peers;
     private final Purpose purpose;
@@ -42,14 +40,12 @@ public final class PeerBatchReader {
         return replica.equals(other);
     }
 
-    /**
-     * Reads about 1 MiB of {@code range}, from the batch that contains its start offset. {@code callback} receives null
-     * if no peer supplies that batch or the reader is closed.
-     */
+    @Override
     public void readBatches(OffsetRange range, Consumer<@Nullable Result> callback) {
         queryNextPeer(peers.listPeers().iterator(), range, callback);
     }
 
+    @Override
     public void close() {
         closed = true;
         peers.closeConnection();
@@ -63,6 +59,9 @@ public final class PeerBatchReader {
                 RangeRequest request = new RangeRequest(
                         replica.getId(), range.startOffset(), range.endOffset(), RangeRequest.NO_ANCHOR, purpose);
                 peers.sendRequest(peer, request, response -> {
+                    if (response.data() instanceof RangeData.Remote && response.head() != null && !closed) {
+                        replica.adoptRemoteHead(response.head());
+                    }
                     Result result = response.data() instanceof RangeData.Records records
                                     && replica.getLog().findConflictingEpochMarker(response.markers()) == null
                             ? copyBatches(records, range)
@@ -75,6 +74,9 @@ public final class PeerBatchReader {
                 });
                 return;
             }
+        }
+        if (purpose == Purpose.PROXIED_READ && !closed) {
+            replica.getReader().requestBackfill(range.startOffset());
         }
         callback.accept(null);
     }
@@ -104,6 +106,7 @@ public final class PeerBatchReader {
         }
         OffsetRange validRange = new OffsetRange(range.startOffset(), endOffset);
         if (purpose == Purpose.PROXIED_READ
+                && replica.hasDegradedDirectory()
                 && records.times().compaction().getPurgeOffset(range.startOffset(), endOffset)
                         > ranges.getCleanOffset()) {
             // admitRange could mark local ranges as stale, and their reads would then wait for a write to the slow
@@ -112,7 +115,8 @@ public final class PeerBatchReader {
         }
         int length = validBytes - startIndex;
         return ranges.admitRange(validRange, records.times().compaction())
-                ? new Result(Unpooled.directBuffer(length).writeBytes(data, startIndex, length), validRange)
+                ? new Result(
+                        Unpooled.directBuffer(length).writeBytes(data, startIndex, length), validRange, records.times())
                 : null;
     }
 }

@@ -1,15 +1,14 @@
 package io.runflat.replication.repair;
 
-import io.netty.buffer.Unpooled;
 import io.runflat.common.BatchSink;
 import io.runflat.common.CodeProbes;
-import io.runflat.common.RecordBatches;
-import io.runflat.metadata.BrokerInfo;
-import io.runflat.replication.protocol.LookupRequest;
+import io.runflat.common.DirectoryHealth;
+import io.runflat.replication.protocol.RangeRequest.Purpose;
 import io.runflat.replication.remote.RemoteLookup;
+import io.runflat.replication.state.FailoverReader;
+import io.runflat.replication.state.PeerBatchSource;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.BatchLookup;
-import io.runflat.storage.BatchReader;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
@@ -17,19 +16,17 @@ import io.runflat.storage.RemoteHead;
 import io.runflat.storage.RemoteLog;
 import io.runflat.storage.RemoteLogStore;
 import io.runflat.storage.TimestampQuery;
-import io.runflat.transport.RpcClient;
 import io.runflat.transport.Transport;
-import java.util.Iterator;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one replica's log for clients. Remote offsets come from the object store, or from a peer while that is not
- * responsive. A leader also uses its peers for the offsets that it lacks, and instead of a degraded disk. Owned by the
- * shard's event loop.
+ * responsive. A missing offset is copied from a peer, or without spare space only passed on. A leader also uses its
+ * peers instead of a degraded disk. Owned by the shard's event loop.
  */
-public final class ReplicaReader implements BatchReader {
+public final class ReplicaReader implements FailoverReader {
     /** A reader this close to the high watermark does not depend on the store, if a peer still holds its offset. */
     private static final long TAIL_BYTES = 64 << 20;
 
@@ -48,13 +45,13 @@ public final class ReplicaReader implements BatchReader {
         this.peerReads = peerReads;
         this.transport = scheduler.transport;
         this.peers = new RangePeers(replica, transport, RangeFetcher.REPAIR_TIMEOUT_MS);
+        replica.setReader(this);
     }
 
     /** Returns {@link ReadStatus#PENDING} for an absent offset. The replica's listeners run when it has arrived. */
     @Override
     public ReadStatus read(long offset, long endOffset, int maxBytes, boolean allowOversizedBatch, BatchSink sink) {
-        if ((isLeader() || log.getRemoteHead() != null)
-                && peerReads.readBatches(replica, offset, endOffset, maxBytes, allowOversizedBatch, sink)) {
+        if (peerReads.readBatches(replica, offset, endOffset, maxBytes, allowOversizedBatch, sink)) {
             return ReadStatus.OK;
         }
         ReadStatus status = log.read(offset, endOffset, maxBytes, allowOversizedBatch, sink);
@@ -69,13 +66,20 @@ public final class ReplicaReader implements BatchReader {
                 return remoteStatus;
             }
         }
-        if (prefersPeers()) {
+        boolean canStoreCopy =
+                replica.getDirectory().hasSpareSpace() && replica.getDirectory().getHealth() != DirectoryHealth.FULL;
+        if (prefersPeers() || (!canStoreCopy && (status == ReadStatus.ABSENT || isCorrupt(offset)))) {
             peerReads.requestOffset(replica, offset);
         }
-        if (status == ReadStatus.ABSENT && !log.getBypass().isActive()) {
-            rangeFetcher.fetchForReader(offset);
+        if (status == ReadStatus.ABSENT && canStoreCopy) {
+            requestBackfill(offset);
         }
         return ReadStatus.PENDING;
+    }
+
+    private boolean isCorrupt(long offset) {
+        OffsetRange corrupt = log.getDamage().findCorruptRange(offset);
+        return corrupt != null && corrupt.containsOffset(offset);
     }
 
     /** The peers may have evicted what a degraded disk still holds. */
@@ -123,67 +127,25 @@ public final class ReplicaReader implements BatchReader {
         findBatch(new TimestampQuery.Maximum(Math.max(fromOffset, log.getStartOffset())), callback);
     }
 
-    /** The two sources are not asked at once, because the lookups would accumulate on a stalled disk. */
     private void findBatch(TimestampQuery query, Consumer<BatchLookup> callback) {
-        if (prefersPeers() || (isLeader() && RemoteLookup.mayNeedStore(log, query) && !isStoreResponsive())) {
-            queryPeers(query, callback, () -> RemoteLookup.findBatch(replica, query, callback));
-            return;
+        if (isLeader()) {
+            boolean startsWithPeers = prefersPeers() || (RemoteLookup.mayNeedStore(log, query) && !isStoreResponsive());
+            new PeerLookup(replica, transport, peers, startsWithPeers).findBatch(query, callback);
+        } else {
+            RemoteLookup.findBatch(replica, query, callback);
         }
-        RemoteLookup.findBatch(replica, query, result -> {
-            if (result instanceof BatchLookup.Failed
-                    && isLeader()
-                    && (!log.getRanges().isComplete() || log.getRemoteHead() != null)) {
-                queryPeers(query, callback, () -> callback.accept(result));
-            } else {
-                callback.accept(result);
-            }
-        });
     }
 
-    private void queryPeers(TimestampQuery query, Consumer<BatchLookup> callback, Runnable onFailure) {
-        LookupRequest request = new LookupRequest(replica.getId(), query, log.getCommittedOffset());
-        queryNextPeer(peers.listPeers().iterator(), request, callback, onFailure);
+    @Override
+    public PeerBatchSource openPeerSource() {
+        return new PeerBatchReader(replica, transport, Purpose.PROXIED_READ);
     }
 
-    private void queryNextPeer(
-            Iterator<BrokerInfo> remainingPeers,
-            LookupRequest request,
-            Consumer<BatchLookup> callback,
-            Runnable onFailure) {
-        while (remainingPeers.hasNext() && !replica.getShard().areReadsStopped()) {
-            BrokerInfo peer = remainingPeers.next();
-            if (peers.canServeClients(peer) && replica.getInfo().isr().contains(peer.id())) {
-                String serviceName =
-                        LookupRequest.getServiceName(replica.getId().getShardIndex(peer.shardCount()));
-                var client = new RpcClient<>(
-                        transport,
-                        peer.internalEndpoint(),
-                        serviceName,
-                        replica.getShard().getLoop(),
-                        LookupRequest.PROTOCOL);
-                client.sendLastRequest(request, RangeFetcher.REPAIR_TIMEOUT_MS, result -> {
-                    if (isValid(result)) {
-                        CodeProbes.recordHit("replication.lookup_served_by_peer");
-                        callback.accept(result);
-                    } else {
-                        queryNextPeer(remainingPeers, request, callback, onFailure);
-                    }
-                });
-                return;
-            }
+    @Override
+    public void requestBackfill(long offset) {
+        if (!log.getBypass().isActive()) {
+            rangeFetcher.fetchForReader(offset);
         }
-        onFailure.run();
-    }
-
-    /** A batch must be committed in this log, with the same leader epoch. */
-    private boolean isValid(BatchLookup result) {
-        if (!(result instanceof BatchLookup.Found(byte[] batch))) {
-            return result instanceof BatchLookup.NotFound;
-        }
-        long baseOffset = RecordBatches.getBaseOffset(Unpooled.wrappedBuffer(batch), 0);
-        return log.getRanges()
-                        .measureValidPrefix(Unpooled.wrappedBuffer(batch), new OffsetRange(baseOffset, Long.MAX_VALUE))
-                == batch.length;
     }
 
     private boolean isStoreResponsive() {

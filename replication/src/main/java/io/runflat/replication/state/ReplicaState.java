@@ -49,6 +49,7 @@ public final class ReplicaState {
     private boolean notificationScheduled;
     private @Nullable ReadBarrier barrier;
     private @Nullable RemoteLog remoteLog;
+    private @Nullable FailoverReader reader;
     private long polledHeadOffset;
 
     public ReplicaState(
@@ -141,6 +142,15 @@ public final class ReplicaState {
 
     public void setPolledHeadOffset(long endOffset) {
         polledHeadOffset = endOffset;
+    }
+
+    /** Called once, before the replica's first role starts. */
+    public void setReader(FailoverReader newReader) {
+        reader = newReader;
+    }
+
+    public FailoverReader getReader() {
+        return Objects.requireNonNull(reader);
     }
 
     public AppendSpace getSpace() {

@@ -61,19 +61,26 @@ final class RemoteRangeTracker implements RemoteRanges {
 
     @Override
     public boolean adoptHead(RemoteHead head) {
-        // In a bypass, the entry would precede batches that the head covers.
-        if (log.isClosed() || log.bypass.isActive() || !isInLog(head) || !extendsCurrentHead(head)) {
+        if (log.isClosed() || !isInLog(head) || !extendsCurrentHead(head)) {
             return false;
         }
         CodeProbes.recordHit("storage.remote_head_adopted");
         absentRangeRemover.accept(() -> {
+            if (log.bypass.isActive()) {
+                // The entry must follow the batches that the head covers, but its start offset must precede later ones.
+                log.bypass.requestJournalUpdate();
+                log.raiseStartOffset(head.logStartOffset());
+            }
             log.recordRemovalOfDamage();
             List<Segment> removed = state.adoptRemoteHead(head);
-            log.journal.logMutation(EntryHeader.Type.REMOTE_HEAD, head.writeTo(Unpooled.buffer()));
+            log.bypass.runAfterUpdate(
+                    () -> log.journal.logMutation(EntryHeader.Type.REMOTE_HEAD, head.writeTo(Unpooled.buffer())));
             log.deleteSegmentsWhenDurable(removed);
         });
         awaitDurability(head);
-        mergeRemoteHoles(head);
+        if (!log.bypass.isActive()) {
+            mergeRemoteHoles(head);
+        }
         log.shard.loop.execute(this::notifyReadReady);
         return true;
     }

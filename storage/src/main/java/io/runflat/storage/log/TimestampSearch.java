@@ -106,14 +106,14 @@ final class TimestampSearch {
             if (result instanceof ReadResult.MaxTimestamp(long timestampMs)) {
                 scanPartialExtents(extents, Math.max(knownMaxMs, timestampMs), startOffset);
             } else {
-                retryIfRemoved(extent, () -> findBatchWithMaxTimestamp(startOffset));
+                retryIfRemoved(extent, 0, () -> findBatchWithMaxTimestamp(startOffset));
             }
         });
     }
 
     private void searchExtent(@Nullable Extent extent, long timestampMs, long fromOffset) {
         if (extent == null || !extent.isHeld()) {
-            callback.accept(new BatchLookup.Failed());
+            callback.accept(new BatchLookup.Failed(fromOffset));
             return;
         }
         coldReader.submitQuery(extent, () -> new SegmentQuery.FindTimestamp(timestampMs, fromOffset), result -> {
@@ -124,14 +124,14 @@ final class TimestampSearch {
             } else if (result instanceof ReadResult.NoMatch) {
                 findBatch(timestampMs, extent.endOffset());
             } else {
-                retryIfRemoved(extent, () -> findBatch(timestampMs, fromOffset));
+                retryIfRemoved(extent, fromOffset, () -> findBatch(timestampMs, fromOffset));
             }
         });
     }
 
-    private void retryIfRemoved(Extent extent, Runnable retry) {
+    private void retryIfRemoved(Extent extent, long searchedOffset, Runnable retry) {
         if (log.containsExtent(extent)) {
-            callback.accept(new BatchLookup.Failed());
+            callback.accept(new BatchLookup.Failed(searchedOffset));
         } else {
             retry.run();
         }
