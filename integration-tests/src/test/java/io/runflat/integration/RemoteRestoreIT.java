@@ -23,6 +23,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -141,6 +142,8 @@ class RemoteRestoreIT {
                             .map(name -> config.get(name).value()))
                     .containsExactly("LogAppendTime", "true", "1048588");
 
+            assertThat(describeTopic(admin, "pending").get("retention.ms").source())
+                    .isEqualTo(ConfigEntry.ConfigSource.STATIC_BROKER_CONFIG);
             assertThat(runRestore(target, 1, "--source", sourceName).readErrors())
                     .contains("already exists");
             assertThat(clients.readTopic("orders")).hasSameSizeAs(expected);
@@ -225,7 +228,8 @@ class RemoteRestoreIT {
 
     private LocalCluster startCluster(String name) throws IOException {
         ClusterOptions options = TestCluster.createOptions(Files.createDirectory(directory.resolve(name)), 3, 1)
-                .setProperty(Node::isBroker, "remote.storage.url", "file://" + getStoreDirectory());
+                .setProperty(Node::isBroker, "remote.storage.url", "file://" + getStoreDirectory())
+                .setProperty(Node::isBroker, "log.retention.ms", "864000000");
         return LocalCluster.startCluster(options);
     }
 

@@ -88,6 +88,22 @@ class CatalogExportTest {
         assertThat(listTopicIds()).containsExactly(cluster.topicId);
     }
 
+    /** Broker 4 is not among the three usual exporters, which have stopped. */
+    @Test
+    void anyBrokerReplacesACatalogOfTopicsThatHasFallenBehind() {
+        TestBroker spare = cluster.getBroker(4);
+        spare.connectObjectStore(store);
+        cluster.publishImage();
+        spare.startCatalogExporter();
+        List.of(1, 2, 3).forEach(id -> cluster.getBroker(id).process.pause());
+        cluster.topicId = new TopicId(77, 77);
+        cluster.publishImage(4);
+
+        cluster.scheduler.runForMs(26_000);
+
+        assertThat(listTopicIds()).containsExactly(cluster.topicId);
+    }
+
     /** The rejected deletions also leave more catalogs than one page of a listing has. */
     @Test
     void rejectedDeletionsNeitherRepeatAnExportNorHideTheLatestOne() {

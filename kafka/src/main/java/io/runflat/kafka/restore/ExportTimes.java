@@ -18,10 +18,12 @@ final class ExportTimes {
 
     private final Map<PartitionId, Long> timesMs = new HashMap<>();
     private long newestTimeMs;
-    private long completeTimeMs = Long.MAX_VALUE;
+    private long completeTimeMs;
 
     ExportTimes(long topicsTimeMs) {
         newestTimeMs = topicsTimeMs;
+        // A topic that is newer than the catalog is neither restored nor listed.
+        completeTimeMs = topicsTimeMs;
     }
 
     void addLeadership(ReplicaCatalog.Leadership leadership) {
@@ -56,6 +58,6 @@ final class ExportTimes {
 
     /** Returns the time up to which the catalog has every checked partition that was not reported. */
     Instant getCompleteTime() {
-        return Instant.ofEpochMilli(Math.min(completeTimeMs, newestTimeMs));
+        return Instant.ofEpochMilli(completeTimeMs);
     }
 }

@@ -163,13 +163,7 @@ final class SourceCluster {
     private TopicCatalog.Topic renameLostTopic(TopicCatalog.Topic topic) {
         String newName = "lost-" + topic.id();
         problems.accept("The name of the topic " + topic.name() + " that the metadata has lost: it is now " + newName);
-        return new TopicCatalog.Topic(
-                topic.id(),
-                newName,
-                topic.partitionCount(),
-                topic.replicationFactor(),
-                topic.settings(),
-                topic.tieredPartitions());
+        return topic.withName(newName);
     }
 
     private void reportUnlistedTopics(Set<String> deletedIds) throws IOException {

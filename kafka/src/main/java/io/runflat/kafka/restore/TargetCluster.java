@@ -15,9 +15,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -25,7 +27,9 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 
-/** The running cluster that a restore writes to, through Kafka's clients. Thread-safe. */
+/**
+ * The running cluster that a restore writes to, through Kafka's clients. Only {@link #writePartition} is thread-safe.
+ */
 final class TargetCluster implements AutoCloseable {
     private static final int TOPICS_PER_REQUEST = 500;
     private static final String RETENTION_MS = TopicSetting.RETENTION_MS.getName();
@@ -49,6 +53,7 @@ final class TargetCluster implements AutoCloseable {
     private final Admin admin;
     private final Map<String, String> clientSettings;
     private final Map<String, Long> maxPartitionBytesByTopic = new ConcurrentHashMap<>();
+    private Map<String, String> topicDefaults = Map.of();
 
     TargetCluster(Map<String, String> clientSettings) {
         this.clientSettings = clientSettings;
@@ -57,9 +62,11 @@ final class TargetCluster implements AutoCloseable {
 
     /** Fails if a topic exists, so that a restore never adds to other records. */
     void createTopics(List<TopicCatalog.Topic> topics, boolean validateOnly) throws IOException, InterruptedException {
+        if (!topics.isEmpty()) {
+            topicDefaults = readTopicDefaults(topics.getFirst().name());
+        }
         for (List<TopicCatalog.Topic> part : splitTopics(topics)) {
-            List<NewTopic> requests =
-                    part.stream().map(TargetCluster::createRequest).toList();
+            List<NewTopic> requests = part.stream().map(this::createRequest).toList();
             var results = admin.createTopics(requests, new CreateTopicsOptions().validateOnly(validateOnly))
                     .values();
             for (NewTopic request : requests) {
@@ -69,11 +76,29 @@ final class TargetCluster implements AutoCloseable {
         }
     }
 
-    private static NewTopic createRequest(TopicCatalog.Topic topic) {
+    /** Returns the settings that a new topic gets. {@code unusedName} is that of no topic. */
+    private Map<String, String> readTopicDefaults(String unusedName) throws IOException, InterruptedException {
+        Future<Config> config = admin.createTopics(
+                        List.of(new NewTopic(unusedName, 1, (short) 1)), new CreateTopicsOptions().validateOnly(true))
+                .config(unusedName);
+        awaitResult(config, "Cannot create topic " + unusedName);
+        return config.resultNow().entries().stream()
+                .filter(entry -> entry.value() != null)
+                .collect(Collectors.toMap(ConfigEntry::name, ConfigEntry::value));
+    }
+
+    /** Removes each inherited setting that is this cluster's default too, so that it follows later changes of that. */
+    private void removeEqualDefaults(TopicCatalog.Topic topic, Map<String, String> settings) {
+        Objects.requireNonNullElse(topic.inheritedNames(), List.<String>of())
+                .forEach(name -> settings.remove(name, topicDefaults.get(name)));
+    }
+
+    private NewTopic createRequest(TopicCatalog.Topic topic) {
         Map<String, String> settings = new HashMap<>(topic.settings());
         // These name the former brokers.
         settings.remove(TopicSetting.LEADER_THROTTLED_REPLICAS.getName());
         settings.remove(TopicSetting.FOLLOWER_THROTTLED_REPLICAS.getName());
+        removeEqualDefaults(topic, settings);
         settings.putAll(COPY_SETTINGS);
         return new NewTopic(topic.name(), topic.partitionCount(), (short) topic.replicationFactor()).configs(settings);
     }
@@ -86,6 +111,7 @@ final class TargetCluster implements AutoCloseable {
             for (TopicCatalog.Topic topic : part) {
                 Map<String, String> settings = computeFinalSettings(topic, problems);
                 extendRetentionTime(topic.name(), settings, copyDurationMs, problems);
+                removeEqualDefaults(topic, settings);
                 changes.put(
                         new ConfigResource(ConfigResource.Type.TOPIC, topic.name()),
                         COPY_SETTINGS.keySet().stream()

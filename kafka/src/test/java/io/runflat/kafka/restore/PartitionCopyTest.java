@@ -201,7 +201,7 @@ class PartitionCopyTest {
     @Test
     void lostTopicGetsAnotherNameIfItsNameIsInUse() throws IOException {
         List<TopicCatalog.Topic> topics = Stream.of(new TopicId(1, 1), new TopicId(2, 2))
-                .map(id -> new TopicCatalog.Topic(id, "topic", 1, 3, Map.of(), List.of()))
+                .map(id -> new TopicCatalog.Topic(id, "topic", 1, 3, Map.of(), List.of(), null))
                 .toList();
         bucket.storeVersion(TopicCatalog.PREFIX, 1, TopicCatalog.CODEC.encode(new TopicCatalog(0, topics)));
 
@@ -291,11 +291,11 @@ class PartitionCopyTest {
     @Test
     void reportsThePartitionsWhoseLeadersStoppedExportingBeforeTheOthers() throws IOException {
         var partition = new TopicCatalog.Partition(0, deleted);
-        var tiered =
-                new TopicCatalog.Topic(PARTITION_ID.topicId(), "topic", 2, 3, Map.of(), List.of(partition, partition));
-        var offsets = new TopicCatalog.Topic(new TopicId(9, 9), "__consumer_offsets", 2, 3, Map.of(), List.of());
+        var tiered = new TopicCatalog.Topic(
+                PARTITION_ID.topicId(), "topic", 2, 3, Map.of(), List.of(partition, partition), null);
+        var offsets = new TopicCatalog.Topic(new TopicId(9, 9), "__consumer_offsets", 2, 3, Map.of(), List.of(), null);
         bucket.storeVersion(
-                TopicCatalog.PREFIX, 1, TopicCatalog.CODEC.encode(new TopicCatalog(0, List.of(tiered, offsets))));
+                TopicCatalog.PREFIX, 1, TopicCatalog.CODEC.encode(new TopicCatalog(45_000, List.of(tiered, offsets))));
         for (int index = 0; index < 2; index++) {
             bucket.storeVersion(
                     GroupCatalog.PREFIX + index + "/", 1, GroupCatalog.CODEC.encode(new GroupCatalog(List.of())));
@@ -377,7 +377,8 @@ class PartitionCopyTest {
                 1,
                 3,
                 Map.of(),
-                List.of(new TopicCatalog.Partition(leaderEpoch, deleted)));
+                List.of(new TopicCatalog.Partition(leaderEpoch, deleted)),
+                null);
         bucket.storeVersion(TopicCatalog.PREFIX, 1, TopicCatalog.CODEC.encode(new TopicCatalog(0, List.of(topic))));
     }
 

@@ -27,10 +27,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores a broker's part of the catalog when it has changed, once the cluster has a tiered topic. Only a deletion waits
- * for it. Each of the two exports is a sequence of steps that never overlap, on whichever thread completes the last.
+ * for it. Each export is a sequence of steps that never overlap, on whichever thread completes the last.
  */
 public final class CatalogExporter {
     private static final long EXPORT_INTERVAL_MS = 10_000;
+    private static final long STORED_TOPICS_CHECK_INTERVAL_MS = EXPORT_INTERVAL_MS + 2_000;
     private static final long MIN_TOPIC_INTERVAL_MS = 100;
     private static final long MAX_TOPIC_INTERVAL_MS = 1_000;
     private static final long RETRY_INTERVAL_MS = 1_000;
@@ -59,6 +60,7 @@ public final class CatalogExporter {
     /** The store has the topics of this version or of a later one. */
     private volatile long exportedImageVersion = -1;
 
+    private long lastCheckImageVersion = -1;
     private long comparedImageVersion = -1;
     private long topicExportTimeMs;
     private @Nullable List<TopicCatalog.Topic> exportedTopics;
@@ -84,6 +86,7 @@ public final class CatalogExporter {
                 durationMs ->
                         Math.clamp(TOPIC_PAUSE_FACTOR * durationMs, MIN_TOPIC_INTERVAL_MS, MAX_TOPIC_INTERVAL_MS));
         repeatExport(this::exportPartitions, _ -> EXPORT_INTERVAL_MS);
+        repeatExport(this::checkStoredTopics, _ -> STORED_TOPICS_CHECK_INTERVAL_MS);
     }
 
     /** Returns whether the store has the topics as they are now, or later ones. Both steps are thread-safe. */
@@ -157,6 +160,18 @@ public final class CatalogExporter {
 
     private static boolean retainsUnassignedLogs(ClusterImage image) {
         return image.brokers().keySet().stream().anyMatch(image.overrides()::retainsUnassignedLogs);
+    }
+
+    /** The usual exporters may all have lost the store, so any broker replaces a catalog that has fallen behind. */
+    private CompletableFuture<Void> checkStoredTopics(ClusterImage image) {
+        long expectedVersion = lastCheckImageVersion;
+        return VersionedObjects.findLatestMajorVersion(storage.getClient(), TopicCatalog.PREFIX)
+                .thenAccept(storedVersion -> {
+                    lastCheckImageVersion = image.version();
+                    if (storedVersion < expectedVersion) {
+                        requestedImageVersion.accumulateAndGet(expectedVersion, Math::max);
+                    }
+                });
     }
 
     private boolean isTopicExporter(ClusterImage image) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** All topics at one metadata version. {@code timeMs} is the exporter's wall clock, and is only displayed. */
 public record TopicCatalog(long timeMs, List<Topic> topics) {
@@ -19,6 +20,7 @@ public record TopicCatalog(long timeMs, List<Topic> topics) {
     /**
      * @param settings the overrides and the brokers' defaults
      * @param tieredPartitions by index, or empty if the topic is not tiered
+     * @param inheritedNames those of {@code settings} that are the brokers' defaults; null before release 0.5.0
      */
     public record Topic(
             TopicId id,
@@ -26,7 +28,13 @@ public record TopicCatalog(long timeMs, List<Topic> topics) {
             int partitionCount,
             int replicationFactor,
             Map<String, String> settings,
-            List<Partition> tieredPartitions) {}
+            List<Partition> tieredPartitions,
+            @Nullable List<String> inheritedNames) {
+        public Topic withName(String newName) {
+            return new Topic(
+                    id, newName, partitionCount, replicationFactor, settings, tieredPartitions, inheritedNames);
+        }
+    }
 
     /** {@code deletedPrefixes} has every forced election up to {@code leaderEpoch}. */
     public record Partition(int leaderEpoch, DeletedPrefixes deletedPrefixes) {}
@@ -55,7 +63,8 @@ public record TopicCatalog(long timeMs, List<Topic> topics) {
                 Math.max(current.partitionCount(), partitions.size()),
                 current.replicationFactor(),
                 current.tieredPartitions().isEmpty() ? earlier.settings() : current.settings(),
-                partitions);
+                partitions,
+                current.inheritedNames());
     }
 
     static Topic describeTopic(TopicInfo topic) {
@@ -77,6 +86,9 @@ public record TopicCatalog(long timeMs, List<Topic> topics) {
                         ? topic.partitions().stream()
                                 .map(info -> new Partition(info.leaderEpoch(), info.deletedPrefixes()))
                                 .toList()
-                        : List.of());
+                        : List.of(),
+                settings.keySet().stream()
+                        .filter(name -> !topic.config().overrides().containsKey(name))
+                        .toList());
     }
 }

@@ -78,32 +78,42 @@ public final class VersionedObjects {
             RemoteStorage storage, String prefix, Function<byte[], T> decoder) {
         return storage.client
                 .verifyIdentity(Priority.CONTROL)
-                .thenCompose(_ -> loadLatestAfter(storage, prefix, prefix, /* latestName= */ null, decoder));
+                .thenCompose(_ -> loadLatestAfter(storage, prefix, prefix, decoder));
     }
 
     private static <T> CompletableFuture<Optional<T>> loadLatestAfter(
-            RemoteStorage storage,
-            String prefix,
-            String startAfterKey,
-            @Nullable Matcher latestName,
-            Function<byte[], T> decoder) {
-        return storage.client.listKeys(prefix, startAfterKey).thenCompose(keys -> {
-            if (!keys.isEmpty()) {
-                Matcher name = findLatestName(
-                        keys.stream().map(key -> key.substring(prefix.length())).toList());
-                return loadLatestAfter(storage, prefix, keys.getLast(), name == null ? latestName : name, decoder);
-            }
-            if (latestName == null) {
+            RemoteStorage storage, String prefix, String startAfterKey, Function<byte[], T> decoder) {
+        return listLatestName(storage.client, prefix, startAfterKey).thenCompose(name -> {
+            if (name.isEmpty()) {
                 return CompletableFuture.completedFuture(Optional.empty());
             }
-            String key = prefix + latestName.group();
-            return loadVersion(storage, key, latestName, decoder).exceptionallyCompose(failure -> {
+            String key = prefix + name.get().group();
+            return loadVersion(storage, key, name.get(), decoder).exceptionallyCompose(failure -> {
                 if (!ObjectStoreException.unwrapFailure(failure).isDamage()) {
                     return CompletableFuture.failedFuture(failure);
                 }
                 // Another writer may have replaced it since the listing.
-                return loadLatestAfter(storage, prefix, key, /* latestName= */ null, decoder);
+                return loadLatestAfter(storage, prefix, key, decoder);
             });
+        });
+    }
+
+    /** Completes with -1 if there is no version. */
+    public static CompletableFuture<Long> findLatestMajorVersion(StoreClient client, String prefix) {
+        return listLatestName(client, prefix, prefix)
+                .thenApply(name -> name.map(
+                                latest -> Long.parseUnsignedLong(latest.group().split("-", -1)[0]))
+                        .orElse(-1L));
+    }
+
+    private static CompletableFuture<Optional<Matcher>> listLatestName(
+            StoreClient client, String prefix, String startAfterKey) {
+        return client.listKeys(prefix, startAfterKey).thenCompose(keys -> {
+            Optional<Matcher> latest = Optional.ofNullable(findLatestName(
+                    keys.stream().map(key -> key.substring(prefix.length())).toList()));
+            return keys.isEmpty()
+                    ? CompletableFuture.completedFuture(latest)
+                    : listLatestName(client, prefix, keys.getLast()).thenApply(later -> later.or(() -> latest));
         });
     }
 
