@@ -4,6 +4,8 @@ import static io.runflat.replication.TestRecordFilter.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.ControlBatches;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
@@ -24,6 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which appends stop first as the directories of a quorum fill. The reserve is 64 KiB, or about 330 batches. */
 class AppendSpaceTest {
+    private static final long PRODUCER_ID = TransactionalProducerIds.createId(0, 1);
+
     private final TestCluster cluster = new TestCluster();
     private final SimulatedObjectStore store = new SimulatedObjectStore(cluster.scheduler);
     private final TestBroker first = cluster.getBroker(1);
@@ -73,6 +77,21 @@ class AppendSpaceTest {
         cluster.waitUntil(() -> third.getLog().getSizeBytes() == 0);
     }
 
+    @Test
+    void followerWithoutSpaceLearnsOfTheTransactionEndThatLetsItCompact() {
+        configureTopic(Map.of("cleanup.policy", "compact", "segment.bytes", "4096"));
+        openTransaction();
+        commitKeys(100);
+        setFreeSpace(150, third);
+        commitKeys(1);
+        cluster.commitIsr(1, 2);
+        commitKeys(1);
+        appendToLog(ControlBatches.writeBatch(Unpooled.buffer(), PRODUCER_ID, (short) 0, false, 1, 0, 0));
+        commitKeys(1);
+
+        cluster.scheduler.runUntil(() -> third.getLog().getRanges().getCleanOffset() > 100, 15_000);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void recordsAboveAnOpenTransactionAreABacklog(boolean isTiered) {
@@ -81,11 +100,7 @@ class AppendSpaceTest {
         } else {
             configureTopic(Map.of("cleanup.policy", "compact", "segment.bytes", "4096"));
         }
-        ByteBuf batch = first.createBatch(0, TransactionalProducerIds.createId(0, 1), 0, 0);
-        RecordBatches.setAttributesAndMaxTimestamp(batch, 0, RecordBatches.TRANSACTIONAL_FLAG, 0);
-        PartitionLog log = first.getLog();
-        RecordBatches.setPosition(batch, 0, log.getEndEpoch(), log.getEndOffset());
-        log.appendBatch(batch, 0, batch.readableBytes());
+        openTransaction();
         commitKeys(100);
         setFreeSpace(150, first);
 
@@ -139,6 +154,18 @@ class AppendSpaceTest {
         CompletableFuture<PartitionError> result = new CompletableFuture<>();
         first.execute(() -> first.getPartition().append(request, (error, _, _) -> result.complete(error)));
         assertThat(cluster.scheduler.runUntilComplete(result)).isEqualTo(PartitionError.NONE);
+    }
+
+    private void openTransaction() {
+        ByteBuf batch = first.createBatch(0, PRODUCER_ID, 0, 0);
+        RecordBatches.setAttributesAndMaxTimestamp(batch, 0, RecordBatches.TRANSACTIONAL_FLAG, 0);
+        appendToLog(batch);
+    }
+
+    private void appendToLog(ByteBuf batch) {
+        PartitionLog log = first.getLog();
+        RecordBatches.setPosition(batch, 0, log.getEndEpoch(), log.getEndOffset());
+        log.appendBatch(batch, 0, batch.readableBytes());
     }
 
     private void setFreeSpace(int percentOfReserve, TestBroker... brokers) {

@@ -73,7 +73,7 @@ public final class ClusterSimulator {
         this.scheduler = scheduler;
         SimulationConfig config = SimulationConfig.drawConfig(scheduler.createRandom(), scenario);
         LOG.info("{}", config);
-        this.cluster = new SimulatedCluster(scheduler, config, isTiered);
+        this.cluster = new SimulatedCluster(scheduler, config, isTiered || config.scenario() == Scenario.DISK_SPACE);
         this.history = new HistoryChecker(scheduler::getNowMs);
         this.convergence = new ConvergenceChecker(cluster, history);
         SimulatedTier tier = cluster.findTier();
@@ -81,7 +81,7 @@ public final class ClusterSimulator {
         List<String> topicNames = IntStream.range(0, config.topicCount())
                 .mapToObj(index -> "topic" + index)
                 .toList();
-        boolean hasTable = (scheduler.createRandom().nextBoolean() && !losesRecords())
+        boolean hasTable = (scheduler.createRandom().nextBoolean() && !losesRecords() && !topicNames.isEmpty())
                 || config.scenario() == Scenario.RETENTION_CHANGES;
         AdminClient admin = new AdminClient(cluster, history, topicNames, hasTable);
         this.faults = new SimulatedFaultInjector(cluster, admin, convergence);
@@ -130,7 +130,7 @@ public final class ClusterSimulator {
             ClusterSimulator simulator = new ClusterSimulator(scheduler, scenario, isTiered);
             Throwable failure = null;
             try {
-                simulator.runPhases();
+                simulator.runPhases(seed);
             } catch (RuntimeException | AssertionError exception) {
                 failure = exception;
             }
@@ -195,7 +195,7 @@ public final class ClusterSimulator {
         }
     }
 
-    private void runPhases() {
+    private void runPhases(long seed) {
         cluster.startStoppedMachines();
         if (cluster.getConfig().scenario().hasSingleFaults()) {
             // A topic that is created before all brokers are up may reject writes, which reorders retries.
@@ -203,10 +203,13 @@ public final class ClusterSimulator {
         }
         clients.forEach(SimulatedClient::scheduleNextStep);
         waitForProgress("start-up", convergence::findMetadataProblems);
-        faults.startFaults();
-        scheduler.runForMs(cluster.getConfig().faultPhaseMs());
-
-        faults.endFaults();
+        if (cluster.getConfig().scenario() == Scenario.DISK_SPACE) {
+            new DiskSpaceRun(cluster, history, seed).runPhases();
+        } else {
+            faults.startFaults();
+            scheduler.runForMs(cluster.getConfig().faultPhaseMs());
+            faults.endFaults();
+        }
         clients.forEach(SimulatedClient::beginFinishing);
         waitForProgress("recovery", this::findRecoveryProblems);
         history.checkCompleteHistory(cluster.getConfig().scenario().keepsRetryOrder());

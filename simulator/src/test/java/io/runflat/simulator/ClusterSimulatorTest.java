@@ -24,6 +24,7 @@ class ClusterSimulatorTest {
     private static final int METADATA_LOSS_SEED_COUNT = 40;
     private static final int BALANCING_SEED_COUNT = 20;
     private static final int FORCED_ELECTION_SEED_COUNT = 40;
+    private static final int DISK_SPACE_SEED_COUNT = 8;
     private static final int TIERED_SEED_COUNT = 20;
 
     @Test
@@ -109,6 +110,22 @@ class ClusterSimulatorTest {
                         "replication.remote_lookup",
                         "replication.remote_read",
                         "storage.segment_evicted");
+    }
+
+    @Test
+    void fullVolumesStayReadableAndRecover() {
+        List<Result> results = LongStream.rangeClosed(1, DISK_SPACE_SEED_COUNT)
+                .parallel()
+                .mapToObj(seed -> ClusterSimulator.runSeed(seed, Scenario.DISK_SPACE, null))
+                .toList();
+
+        assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
+        assertThat(CodeProbes.getCounts())
+                .containsKeys(
+                        "fault.space_open_transaction",
+                        "fault.space_slow_leader_disk",
+                        "fault.space_store_outage",
+                        "fault.space_unlimited_retention");
     }
 
     @Test

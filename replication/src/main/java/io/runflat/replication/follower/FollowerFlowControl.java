@@ -19,13 +19,16 @@ final class FollowerFlowControl {
     /** Each skip of a full follower causes a compaction pass over its whole log. */
     private static final long SKIP_INTERVAL_MS = 60_000;
 
+    /** An open transaction prevents that pass, and only a skip tells the follower of its end. */
+    private static final long OPEN_TRANSACTION_SKIP_INTERVAL_MS = 5_000;
+
     private final ReplicaState replica;
     private boolean inIsr;
     /** The size of the batch for which the log store last had no capacity, or 0. */
     private int rejectedBatchBytes;
 
     private boolean canSkipRejectedBatch;
-    private long nextSkipMs;
+    private long subscriptionTimeMs = -SKIP_INTERVAL_MS;
 
     FollowerFlowControl(ReplicaState replica) {
         this.replica = replica;
@@ -113,7 +116,7 @@ final class FollowerFlowControl {
     void recordSubscription() {
         rejectedBatchBytes = 0;
         replica.setPolledHeadOffset(0);
-        nextSkipMs = replica.getShard().getTimeMs() + SKIP_INTERVAL_MS;
+        subscriptionTimeMs = replica.getShard().getTimeMs();
     }
 
     /**
@@ -146,9 +149,15 @@ final class FollowerFlowControl {
     boolean needsSkip() {
         return replica.getSpace().needsPolling()
                 && (replica.getTopic().config().isCompacted()
-                        ? replica.getShard().getTimeMs() >= nextSkipMs
+                        ? replica.getShard().getTimeMs() >= subscriptionTimeMs + getSkipIntervalMs()
                         : replica.getPolledHeadOffset() > replica.getLog().getCommittedOffset())
                 && !replica.getLog().getRanges().listHeldRanges().isEmpty();
+    }
+
+    private long getSkipIntervalMs() {
+        return replica.getLog().getLastStableOffset() < replica.getLog().getCommittedOffset()
+                ? OPEN_TRANSACTION_SKIP_INTERVAL_MS
+                : SKIP_INTERVAL_MS;
     }
 
     /**

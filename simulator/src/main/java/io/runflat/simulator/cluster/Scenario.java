@@ -46,7 +46,13 @@ public enum Scenario {
      * Like {@link #MIXED}, while the balancer reacts to any load within a second, and an operator drains, rebalances
      * and changes directories. Runs only on request.
      */
-    BALANCING(0);
+    BALANCING(0),
+    /**
+     * One topic fills small volumes, because of an open transaction, an outage of the store, a slow disk or its
+     * retention. Reads continue, transactions end, the space returns, and a backlog stops no other topic. Runs only on
+     * request.
+     */
+    DISK_SPACE(0);
 
     private final int weight;
 
@@ -64,7 +70,11 @@ public enum Scenario {
 
     /** Such a run has one fault at a time, starting from a healthy cluster, and its clients have default timeouts. */
     public boolean hasSingleFaults() {
-        return this == HANDOVERS || this == CONTROLLER_ISOLATION || this == SLOW_NETWORK || this == SLOW_DISK;
+        return this == HANDOVERS
+                || this == CONTROLLER_ISOLATION
+                || this == SLOW_NETWORK
+                || this == SLOW_DISK
+                || this == DISK_SPACE;
     }
 
     public boolean hasLastingSlowDisk() {

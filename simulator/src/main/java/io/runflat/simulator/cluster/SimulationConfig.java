@@ -63,7 +63,9 @@ public record SimulationConfig(
     public static SimulationConfig drawConfig(RandomGenerator random, @Nullable Scenario requiredScenario) {
         Scenario scenario = Objects.requireNonNullElse(requiredScenario, Scenario.drawScenario(random));
         double faultProbability = Randomness.drawLogUniform(random, 12, 80) / 100.0;
-        int topicCount = random.nextInt(1, 3);
+        // That scenario has its own topics, on all of three volumes.
+        boolean fillsVolumes = scenario == Scenario.DISK_SPACE;
+        int topicCount = fillsVolumes ? 0 : random.nextInt(1, 3);
         boolean memoryPressure = random.nextInt(16) == 0 && !scenario.hasSingleFaults();
         int partitionsPerTopic = memoryPressure ? random.nextInt(8, 16) : random.nextInt(1, 4);
         // A replacement needs a spare broker that the rack rule allows.
@@ -71,13 +73,13 @@ public record SimulationConfig(
         boolean hasMetadataLoss = scenario == Scenario.METADATA_LOSS;
         return new SimulationConfig(
                 scenario,
-                random.nextInt(hasPermanentLoss ? 4 : 3, 6),
+                fillsVolumes ? 3 : random.nextInt(hasPermanentLoss ? 4 : 3, 6),
                 random.nextInt(3) == 0 && !hasPermanentLoss ? 3 : 0,
                 random.nextInt(1, 4),
-                random.nextInt(1, 3),
+                fillsVolumes ? 1 : random.nextInt(1, 3),
                 topicCount,
-                partitionsPerTopic,
-                random.nextInt(3) == 0,
+                fillsVolumes ? 1 : partitionsPerTopic,
+                random.nextInt(3) == 0 && !fillsVolumes,
                 Math.min(topicCount * partitionsPerTopic, 6) * Randomness.drawLogUniform(random, 20, 200),
                 memoryPressure
                         ? random.nextInt(5_000, 12_000)
@@ -96,8 +98,8 @@ public record SimulationConfig(
                 Randomness.drawLogUniform(random, 300, (int) ControllerConfig.DEFAULT_WITNESS_INTERVAL_MS),
                 random.nextBoolean(),
                 drawSubstituteConfig(random, hasPermanentLoss),
-                Randomness.drawLogUniform(random, 1, 1 << 20),
-                drawStorageConfig(random, memoryPressure, scenario),
+                fillsVolumes ? 1 : Randomness.drawLogUniform(random, 1, 1 << 20),
+                fillsVolumes ? createDiskSpaceStorageConfig() : drawStorageConfig(random, memoryPressure, scenario),
                 drawFaultPhaseMs(random, scenario),
                 // A bypass needs healthy followers, so the other faults must leave it time to start.
                 scenario.hasSlowDiskAndFaults()
@@ -139,6 +141,25 @@ public record SimulationConfig(
                 random.nextBoolean() && !hasPermanentLoss
                         ? SubstituteConfig.DEFAULT.gracePeriodMs()
                         : Randomness.drawLogUniform(random, 1_000, 8_000));
+    }
+
+    /** The reserve is twice the memory budget, and takes over a second of writes. */
+    private static StorageConfig createDiskSpaceStorageConfig() {
+        StorageConfig tiny = StorageConfig.createTiny();
+        StorageConfig.Segments segments = tiny.segments();
+        return new StorageConfig(
+                tiny.memory(),
+                tiny.wal(),
+                new StorageConfig.Segments(
+                        segments.ioBytes(),
+                        segments.flushRunBytes(),
+                        segments.relogLimitBytes(),
+                        segments.maxFileSyncCount(),
+                        segments.indexIntervalBytes(),
+                        2 * tiny.memory().budgetBytes()),
+                tiny.sharing(),
+                tiny.timing(),
+                tiny.scrub());
     }
 
     /** Under {@code memoryPressure}, uncommitted data alone can fill the budget. */
