@@ -2,6 +2,7 @@ package io.runflat.coordinator;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
+import io.runflat.common.ScheduledTask;
 import io.runflat.coordinator.LogReplayer.Progress;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.replication.Partition;
@@ -38,7 +39,13 @@ public final class CoordinatorRuntime<C, S extends StateMachine<C>, L extends Le
         /** Runs once per leader epoch, when the store is complete. */
         L startLeadership();
 
-        void onStoreResized(long heapBytes);
+        /**
+         * {@code isComplete} is false while entries remain, so that the store may be smaller than it was or will be.
+         */
+        void onStoreResized(S store, boolean isComplete);
+
+        /** Returns whether a follower must discard its store, which it then loads at its election. */
+        boolean isMemoryExceeded();
 
         /** The replica is deleted, or its directory has failed. */
         void onClosed();
@@ -50,6 +57,7 @@ public final class CoordinatorRuntime<C, S extends StateMachine<C>, L extends Le
 
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorRuntime.class);
     private static final long READ_RETRY_DELAY_MS = 1_000;
+    private static final long RELOAD_INTERVAL_MS = 60_000;
     private static final long MAX_LOAD_WAIT_MS = 1_000;
     private static final long LOAD_POLL_INTERVAL_MS = 2;
 
@@ -66,6 +74,9 @@ public final class CoordinatorRuntime<C, S extends StateMachine<C>, L extends Le
     private final ConfirmedResponses replies;
     private final Queue<LoadWaiter> loadWaiters = new ArrayDeque<>();
     private @Nullable Term<C, L> term;
+
+    /** Not null while a follower has discarded its store. */
+    private @Nullable ScheduledTask reloadTask;
 
     private boolean refreshScheduled;
     private int lossReportedEpoch = -1;
@@ -230,6 +241,10 @@ public final class CoordinatorRuntime<C, S extends StateMachine<C>, L extends Le
     }
 
     private boolean replayLog(boolean leading) {
+        if (reloadTask != null && !isLeader()) {
+            return false;
+        }
+        cancelReload();
         int forcedElectionEpoch = partition.getInfo().forcedElectionEpoch();
         if (isLeader() && forcedElectionEpoch != replayedForcedElectionEpoch) {
             // A forced election may have removed entries that this replica applied earlier.
@@ -237,7 +252,11 @@ public final class CoordinatorRuntime<C, S extends StateMachine<C>, L extends Le
             replayer.restartReplay();
         }
         Progress progress = replayer.replayStep();
-        service.onStoreResized(replayer.getStore().getHeapBytes());
+        service.onStoreResized(replayer.getGrowingStore(), progress == Progress.CAUGHT_UP);
+        if (!isLeader() && service.isMemoryExceeded()) {
+            discardStore();
+            return false;
+        }
         switch (progress) {
             case CAUGHT_UP, READ_PENDING -> {}
             case MORE_AVAILABLE -> scheduleRefresh(0);
@@ -250,6 +269,27 @@ public final class CoordinatorRuntime<C, S extends StateMachine<C>, L extends Le
             }
         }
         return progress == Progress.CAUGHT_UP;
+    }
+
+    private void discardStore() {
+        CodeProbes.recordHit("coordinator.store_discarded");
+        LOG.warn(
+                "The coordinators exceed group.memory.bytes or transaction.memory.bytes, so this follower of offsets topic partition {} discards its state, and loads it in {} ms or at its election",
+                partition.getId().index(),
+                RELOAD_INTERVAL_MS);
+        replayer.restartReplay();
+        service.onStoreResized(replayer.getStore(), /* isComplete= */ false);
+        reloadTask = loop.scheduleMs(RELOAD_INTERVAL_MS, () -> {
+            reloadTask = null;
+            refreshState();
+        });
+    }
+
+    private void cancelReload() {
+        if (reloadTask != null) {
+            reloadTask.cancel();
+            reloadTask = null;
+        }
     }
 
     /** A follower waits until its leader has replaced the range with a snapshot. */

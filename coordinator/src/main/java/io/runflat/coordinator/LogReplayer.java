@@ -86,6 +86,11 @@ public final class LogReplayer<C, S extends StateMachine<C>> {
         return store;
     }
 
+    /** Returns the store that the replay is filling, which is that of a snapshot in the first pass. */
+    S getGrowingStore() {
+        return searchingSnapshot && partialSnapshot != null ? partialSnapshot.store : store;
+    }
+
     /** Applies a bounded number of bytes, so that a long replay does not delay the shard's other partitions. */
     Progress replayStep() {
         if (nextOffset < partition.getLogStartOffset() || nextOffset > partition.getHighWatermark()) {

@@ -202,7 +202,7 @@ final class GroupCoordinator implements CoordinatorRuntime.Service<GroupStore, G
                 config,
                 environment.memory(),
                 shard,
-                environment.assignorLoop(),
+                environment.assignments(),
                 environment.clock(),
                 random,
                 runtime.getWriter());
@@ -231,9 +231,14 @@ final class GroupCoordinator implements CoordinatorRuntime.Service<GroupStore, G
     }
 
     @Override
-    public void onStoreResized(long heapBytes) {
-        storeMemory.setBytes(heapBytes);
-        transactionMemory.setBytes(transactions.getStore().getTransactions().getHeapBytes());
+    public void onStoreResized(GroupStore store, boolean isComplete) {
+        storeMemory.setLoadedBytes(store.getHeapBytes(), isComplete);
+        transactionMemory.setLoadedBytes(store.getTransactions().getHeapBytes(), isComplete);
+    }
+
+    @Override
+    public boolean isMemoryExceeded() {
+        return storeMemory.contributesToExcess() || transactionMemory.contributesToExcess();
     }
 
     @Override

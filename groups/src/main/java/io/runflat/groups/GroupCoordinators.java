@@ -1,12 +1,12 @@
 package io.runflat.groups;
 
 import io.runflat.common.ClusterClock;
-import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.LateCommitFilter.ConnectionRule;
 import io.runflat.groups.LateCommitFilter.Write;
+import io.runflat.groups.assignment.AssignmentWorker;
 import io.runflat.groups.listing.GroupLister;
 import io.runflat.groups.logstart.LogStartLookup;
 import io.runflat.groups.model.CommitRequest;
@@ -38,10 +38,12 @@ import io.runflat.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +81,7 @@ public final class GroupCoordinators {
      * Starts to follow the local replicas of the offsets topic. Uses {@code random} only during the call.
      *
      * @param topicDefaults the source of the offsets topic's {@code min.insync.replicas}
+     * @param assignorFlowFactory see {@link AssignmentWorker}
      */
     public static GroupCoordinators start(
             int brokerId,
@@ -89,7 +92,7 @@ public final class GroupCoordinators {
             Transport transport,
             ControllerChannel controller,
             ClusterClock clock,
-            EventLoop assignorLoop,
+            Supplier<Executor> assignorFlowFactory,
             RandomGenerator random) {
         GroupCoordinators result = new GroupCoordinators(
                 brokerId,
@@ -104,7 +107,8 @@ public final class GroupCoordinators {
                 transactionRouter,
                 shards::hasLease,
                 clock,
-                assignorLoop);
+                new AssignmentWorker(
+                        assignorFlowFactory, result.router.getFirstLoop().getClock()));
         for (Shard shard : shards.getShards()) {
             ShardCoordinators coordinators =
                     new ShardCoordinators(environment, shard, new SplittableRandom(random.nextLong()));

@@ -1,7 +1,7 @@
 package io.runflat.groups;
 
 import io.runflat.common.ClusterClock;
-import io.runflat.common.EventLoop;
+import io.runflat.groups.assignment.AssignmentWorker;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupMemory;
 import io.runflat.replication.transaction.TransactionRouter;
@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 /**
  * What the coordinators of one broker share.
  *
- * @param assignorLoop computes the assignments of large groups, and matches patterns
+ * @param assignments computes the assignments of large groups, and matches patterns
  */
 record GroupEnvironment(
         GroupConfig config,
@@ -19,4 +19,4 @@ record GroupEnvironment(
         TransactionRouter transactionRouter,
         BooleanSupplier hasLease,
         ClusterClock clock,
-        EventLoop assignorLoop) {}
+        AssignmentWorker assignments) {}

@@ -18,6 +18,7 @@ import io.runflat.groups.membership.GroupContext;
 import io.runflat.groups.membership.LiveGroup;
 import io.runflat.groups.model.ConsumerGroupDescription;
 import io.runflat.groups.model.ConsumerHeartbeat;
+import io.runflat.groups.model.ConsumerMember;
 import io.runflat.groups.model.GroupDescription;
 import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.GroupState;
@@ -26,6 +27,7 @@ import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.JoinRequest;
 import io.runflat.groups.model.JoinResult;
 import io.runflat.groups.model.MemberIdentity;
+import io.runflat.groups.model.Subscription;
 import io.runflat.groups.model.SyncRequest;
 import io.runflat.groups.model.SyncResult;
 import io.runflat.metadata.ClusterVersion;
@@ -110,11 +112,14 @@ final class LiveGroups implements ConsumerGroup.Listener {
 
     void processConsumerHeartbeat(ConsumerHeartbeat request, Consumer<ConsumerHeartbeat.Result> callback) {
         CoordinatorError error = CoordinatorError.UNKNOWN_MEMBER_ID;
+        boolean isJoin = request.epoch() == ConsumerHeartbeat.JOIN_EPOCH;
         if (context.shard().getImage().clusterVersion() < ClusterVersion.CONSUMER_PROTOCOL) {
             error = CoordinatorError.UNSUPPORTED_VERSION;
-        } else if (request.epoch() == ConsumerHeartbeat.JOIN_EPOCH
+        } else if (isJoin && !hasGroup(request.groupId()) && !admitNewGroup(request)) {
+            error = CoordinatorError.GROUP_MAX_SIZE_REACHED;
+        } else if (isJoin
                 && groups.computeIfAbsent(request.groupId(), this::createConsumerGroup) instanceof Group classic) {
-            error = upgradeGroup(classic);
+            error = upgradeGroup(classic, request);
         }
         if (groups.get(request.groupId()) instanceof ConsumerGroup group) {
             group.processHeartbeat(request, callback);
@@ -123,19 +128,32 @@ final class LiveGroups implements ConsumerGroup.Listener {
         }
     }
 
-    private CoordinatorError upgradeGroup(Group classic) {
+    private boolean admitNewGroup(ConsumerHeartbeat join) {
+        long copyBytes = HeapEstimates.estimateText(join.groupId())
+                + HeapEstimates.estimateConsumer(ConsumerMember.createUnassigned(join.member(), join.profile()))
+                + HeapEstimates.estimateSubscription(join.mergeSubscription(Subscription.NONE));
+        return context.memory().admitGrowth(2 * copyBytes, /* createsGroup= */ true);
+    }
+
+    /** Changes nothing unless the converted group accepts {@code join}. */
+    private CoordinatorError upgradeGroup(Group classic, ConsumerHeartbeat join) {
         if (classic.getState() != GroupState.STABLE) {
             return CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS;
         }
         LogEntry.Membership membership = classic.createMembership();
-        List<StoredConsumers.Entry> entries =
-                GroupConversions.convertToConsumers(membership, context.shard().getImage());
-        if (entries == null) {
-            return CoordinatorError.GROUP_ID_NOT_FOUND;
+        GroupConversions.Conversion conversion =
+                GroupConversions.convertToConsumers(membership, context.shard().getImage(), context.memory());
+        if (conversion.error() != CoordinatorError.NONE) {
+            return conversion.error();
+        }
+        ConsumerGroup group = new ConsumerGroup(membership, conversion.entries(), /* isNew= */ false, context, this);
+        CoordinatorError error = group.checkJoin(join);
+        if (error != CoordinatorError.NONE) {
+            group.close();
+            return error;
         }
         CodeProbes.recordHit("groups.upgraded");
         removeGroup(classic);
-        ConsumerGroup group = new ConsumerGroup(membership, entries, context, this);
         groups.put(group.getId(), group);
         group.writeUpgrade();
         return CoordinatorError.NONE;
@@ -245,7 +263,11 @@ final class LiveGroups implements ConsumerGroup.Listener {
         StoredGroup stored = replayer.getStore().findGroup(groupId);
         StoredConsumers consumers = stored == null ? null : stored.getConsumers();
         return new ConsumerGroup(
-                getStoredMembership(groupId), consumers == null ? List.of() : consumers.getEntries(), context, this);
+                getStoredMembership(groupId),
+                consumers == null ? List.of() : consumers.getEntries(),
+                /* isNew= */ stored == null,
+                context,
+                this);
     }
 
     private LogEntry.Membership getStoredMembership(String groupId) {

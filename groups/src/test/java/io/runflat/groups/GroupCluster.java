@@ -77,9 +77,12 @@ public final class GroupCluster {
     boolean offsetsTopicExists = true;
     Map<String, String> defaultBrokerSettings = Map.of();
     Map<String, String> groupSettings = Map.of();
+    long assignorDelayMs;
+    int assignorSliceCount;
 
     private final SortedMap<String, TopicId> topicIds = new TreeMap<>(Map.of("orders", ORDERS, "audit", AUDIT));
     private final Map<String, TopicCreation> topicCreations = new TreeMap<>();
+    private final Map<String, Integer> partitionCounts = new TreeMap<>();
     private final Map<String, FakeLog> topicLogs = new TreeMap<>();
     private final List<GroupCoordinators> brokers = new ArrayList<>();
     private final Map<Integer, ClusterImage> frozenImages = new TreeMap<>();
@@ -119,6 +122,7 @@ public final class GroupCluster {
         FakeShard shard = new FakeShard(
                 loop, replica, () -> Objects.requireNonNullElseGet(frozenImages.get(brokerId), this::createImage));
         shards.add(shard);
+        EventLoop assignorLoop = processes.getLast().createLoop("assignor");
         brokers.add(GroupCoordinators.start(
                 brokerId,
                 createConfig(memoryBytes),
@@ -128,7 +132,10 @@ public final class GroupCluster {
                 network.createTransport(processes.getLast(), getEndpoint(brokerId)),
                 new FakeController(),
                 controllerClocks.startClusterClock(processes.getLast()),
-                processes.getLast().createLoop("assignor"),
+                () -> task -> assignorLoop.scheduleMs(assignorDelayMs, () -> {
+                    assignorSliceCount++;
+                    task.run();
+                }),
                 scheduler.createRandom()));
         return brokerId;
     }
@@ -218,6 +225,17 @@ public final class GroupCluster {
         topicIds.put(name, TopicId.generate(scheduler.createRandom()));
     }
 
+    TopicId createTopic(String name, int partitionCount) {
+        createTopic(name, /* hasPredecessor= */ false);
+        partitionCounts.put(name, partitionCount);
+        return topicIds.get(name);
+    }
+
+    void deleteTopic(String name) {
+        topicCreationCount++;
+        topicIds.remove(name);
+    }
+
     /** Gives the topic its own leader, whose replica of partition 0 starts at {@code startOffset}. */
     public void createLeaderReplica(String topicName, int leaderId, long startOffset) {
         FakeLog topicLog = new FakeLog(scheduler, leaderId);
@@ -245,6 +263,10 @@ public final class GroupCluster {
     public void suspendCoordinator(int brokerId) {
         log.suspendCommits();
         log.electLeader(brokerId, 0);
+    }
+
+    public void suspendCommits() {
+        log.suspendCommits();
     }
 
     public void resumeCommits() {
@@ -402,7 +424,9 @@ public final class GroupCluster {
                         id,
                         name,
                         TopicConfig.DEFAULT,
-                        Collections.nCopies(2, topicLogs.getOrDefault(name, log).getInfo()),
+                        Collections.nCopies(
+                                partitionCounts.getOrDefault(name, 2),
+                                topicLogs.getOrDefault(name, log).getInfo()),
                         topicCreations.get(name))));
         if (offsetsTopicExists) {
             topicsByName.put(TopicInfo.OFFSETS_TOPIC_NAME, createOffsetsTopic());

@@ -18,7 +18,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryLimitTest {
     private static final String LARGE_METADATA = "m".repeat(4_000);
@@ -140,7 +139,6 @@ class MemoryLimitTest {
     }
 
     @Test
-    @ExpectedToFail(value = "follower-exceeds-group-memory", withExceptions = AssertionError.class)
     void followerStaysWithinItsOwnLimit() {
         commitLargeOffsets(500, true);
 
@@ -148,6 +146,48 @@ class MemoryLimitTest {
         cluster.runForMs(1_000);
 
         assertThat(cluster.getBroker(followerId).getMemoryBytes()).isLessThanOrEqualTo(MEMORY_BYTES / 4);
+    }
+
+    @Test
+    void followerThatHasDiscardedItsStateLoadsItAtItsElection() {
+        commitLargeOffsets(500, true);
+        int followerId = cluster.addBroker(MEMORY_BYTES / 4);
+        cluster.runForMs(1_000);
+        cluster.commitOffset(ORDERS_0, 7);
+
+        cluster.moveCoordinator(followerId);
+
+        assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 7L));
+        assertThat(cluster.listGroups(followerId).groups()).hasSize(501);
+    }
+
+    @Test
+    void followerLoadsItsStateAgainOnceThatFits() {
+        commitLargeOffsets(500, false);
+        int followerId = cluster.addBroker(MEMORY_BYTES / 4);
+        cluster.runForMs(1_000);
+        cluster.<CoordinatorError>runCall(
+                callback -> cluster.getLeader().deleteGroup("other-0", cluster.createOrigin(), callback));
+        // Twice the last snapshot in new entries starts the next one, which lacks the deleted group.
+        for (int count = 0; count < 1_500; count++) {
+            cluster.awaitResult(startCommit("small", 0, LARGE_METADATA));
+        }
+
+        cluster.runForMs(60_000);
+
+        assertThat(cluster.getBroker(followerId).getMemoryBytes())
+                .isPositive()
+                .isEqualTo(cluster.getBroker(1).getMemoryBytes());
+    }
+
+    @Test
+    void groupWithOnlyOffsetsGetsAConsumerAboveThreeQuarters() {
+        cluster.commitOffset(ORDERS_0, 1);
+        commitLargeOffsets(820, false);
+        assertMemoryIsBetween(MEMORY_BYTES / 4 * 3, MEMORY_BYTES / 10 * 9);
+
+        assertThat(new TestConsumer(cluster, "consumer").sendHeartbeat().assignment())
+                .hasSize(2);
     }
 
     /** Commits one large offset to each of {@code count} groups, or as many to one group. */

@@ -7,9 +7,11 @@ import static io.runflat.groups.GroupCluster.ORDERS_0;
 import static io.runflat.groups.GroupCluster.ORDERS_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.model.ConsumerHeartbeat;
 import io.runflat.groups.model.ConsumerProtocol;
@@ -20,9 +22,12 @@ import io.runflat.metadata.ClusterImage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -106,6 +111,51 @@ class ProtocolMigrationTest {
         assertThat(classic.sendHeartbeat()).isEqualTo(CoordinatorError.FENCED_INSTANCE_ID);
     }
 
+    @Test
+    void upgradeOmitsPartitionsThatDoNotExist() {
+        classic.metadata = encodeSubscription(listPartitions(GroupCluster.ORDERS, 10_000));
+        formClassicGroup(encodeAssignment(ORDERS_0));
+
+        assertThat(consumer.sendHeartbeat().error()).isEqualTo(NONE);
+
+        assertThat(cluster.getBroker(1).getMemoryBytes()).isLessThan(100_000);
+    }
+
+    @Test
+    void upgradeThatExceedsTheMemoryWritesNothing() {
+        classic.metadata = encodeSubscription(listPartitions(cluster.createTopic("large", 50_000), 50_000));
+        formClassicGroup(encodeAssignment(ORDERS_0));
+        assertUpgradeIsRejected();
+    }
+
+    @Test
+    void upgradeOfAFullGroupWritesNothing() {
+        TestMember[] members = {classic, new TestMember(cluster), new TestMember(cluster)};
+        Stream.of(members).map(TestMember::startJoin).toList().forEach(cluster::awaitResult);
+        assertThat(classic.lastJoin.members()).hasSize(GroupCluster.MAX_GROUP_SIZE);
+        Stream.of(members)
+                .filter(member -> member.memberId.equals(member.lastJoin.leaderId()))
+                .forEach(leader -> cluster.<SyncResult>runCall(callback -> cluster.getLeader()
+                        .syncGroup(
+                                new SyncRequest(
+                                        GROUP_ID, leader.getIdentity(), leader.generation, null, null, Map.of()),
+                                () -> {},
+                                callback)));
+        assertUpgradeIsRejected();
+    }
+
+    @Test
+    void subscriptionWithTooManyNamesIsNotParsed() {
+        ByteBuf subscription = Unpooled.buffer().writeShort(0).writeInt(10_001);
+        IntStream.rangeClosed(0, 10_000)
+                .forEach(index -> subscription.writeShort(Integer.BYTES).writeInt(index));
+        classic.metadata = ByteBufUtil.getBytes(subscription);
+        assertThat(ConsumerProtocol.findTopicList(classic.metadata)).isNull();
+        consumer.sendHeartbeat();
+
+        assertThat(classic.joinGroup().error()).isEqualTo(CoordinatorError.INCONSISTENT_GROUP_PROTOCOL);
+    }
+
     /** librdkafka sends such a commit after its own session timeout. */
     @Test
     void commitWithAnInstanceIdAndNoMemberIdIsNotFencedInAMixedGroup() {
@@ -162,7 +212,7 @@ class ProtocolMigrationTest {
             byte[] valid = random.nextBoolean() ? encodeSubscription(ORDERS_0, ORDERS_1) : encodeAssignment(ORDERS_1);
             byte[] input = Arrays.copyOf(valid, valid.length - random.nextInt(3));
             input[random.nextInt(input.length)] = (byte) random.nextInt();
-            ConsumerProtocol.parseTopicNames(input);
+            Optional.ofNullable(ConsumerProtocol.findTopicList(input)).ifPresent(ConsumerProtocol::parseTopicList);
             ConsumerProtocol.parseAssignment(input, getImage());
             rejectedCount += ConsumerProtocol.parseSubscription(input, getImage()) == null ? 1 : 0;
         }
@@ -179,6 +229,21 @@ class ProtocolMigrationTest {
         consumer.sendHeartbeat();
         rejoinMember();
         assertThat(consumer.sendHeartbeat().assignment()).hasSize(1);
+    }
+
+    private void assertUpgradeIsRejected() {
+        int batchCount = cluster.log.batches.size();
+
+        assertThat(consumer.sendHeartbeat().error()).isEqualTo(CoordinatorError.GROUP_MAX_SIZE_REACHED);
+
+        assertThat(cluster.describeGroup().state()).isEqualTo(GroupState.STABLE);
+        assertThat(cluster.log.batches).hasSize(batchCount);
+    }
+
+    private static PartitionId[] listPartitions(TopicId topicId, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> new PartitionId(topicId, index))
+                .toArray(PartitionId[]::new);
     }
 
     private Set<PartitionId> rejoinMember(PartitionId... ownedPartitions) {

@@ -30,6 +30,17 @@ class StaticMembershipTest {
     }
 
     @Test
+    void successorWithOtherTopicsStartsARebalance() {
+        restartedFollower.metadata = TestMember.encodeSubscription("audit");
+
+        var join = restartedFollower.startJoin();
+        cluster.runForMs(100);
+
+        assertThat(join).isNotDone();
+        assertThat(leader.sendHeartbeat()).isEqualTo(CoordinatorError.REBALANCE_IN_PROGRESS);
+    }
+
+    @Test
     void resumesAssignmentWithoutRebalanceAndFencesPredecessor() {
         assertThat(restartedFollower.joinGroup().generation()).isEqualTo(1);
         assertThat(restartedFollower.syncGroup().assignment()).asString(UTF_8).isEqualTo(follower.memberId);

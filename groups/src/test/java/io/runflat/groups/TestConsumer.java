@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 final class TestConsumer {
     static final int REBALANCE_TIMEOUT_MS = 20_000;
 
+    String groupId = GROUP_ID;
     String memberId;
     int epoch;
     Set<PartitionId> ownedPartitions = Set.of();
@@ -55,7 +56,7 @@ final class TestConsumer {
 
     CompletableFuture<Result> startHeartbeat(int requestEpoch, RequestOrigin origin) {
         ConsumerHeartbeat request = new ConsumerHeartbeat(
-                GROUP_ID,
+                groupId,
                 getIdentity(),
                 requestEpoch,
                 new ConsumerMember.Profile("client", "/10.0.0.1", null, REBALANCE_TIMEOUT_MS, null, null),

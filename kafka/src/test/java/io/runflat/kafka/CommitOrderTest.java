@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.runflat.groups.GroupCluster;
 import java.util.List;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
@@ -191,6 +193,40 @@ class CommitOrderTest {
 
         assertThat(consumer.client.hasResponseWithin(100)).isTrue();
         assertStoredOffset(2);
+    }
+
+    /** The leave waits for the commit or the offset fetch when the close arrives. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaveOfTheConsumerProtocolCountsAfterAClose(boolean followsOffsetFetch) {
+        var heartbeat = new ConsumerGroupHeartbeatRequestData()
+                .setGroupId(GROUP_ID)
+                .setMemberId("member")
+                .setRebalanceTimeoutMs(50_000)
+                .setSubscribedTopicNames(List.of("orders"));
+        consumer.memberId = heartbeat.memberId();
+        consumer.generation = consumer.client
+                .callApi(heartbeat, 1, ConsumerGroupHeartbeatResponseData.class)
+                .memberEpoch();
+        cluster.suspendCommits();
+        if (followsOffsetFetch) {
+            predecessor.memberId = consumer.memberId;
+            predecessor.generation = consumer.generation;
+            predecessor.sendCommit(2);
+            consumer.sendOffsetFetch();
+        } else {
+            consumer.sendCommit(2);
+        }
+        consumer.client.sendRequest(heartbeat.setMemberEpoch(-1), 1);
+        assertThat(consumer.client.hasResponseWithin(100)).isFalse();
+
+        consumer.closeConnection();
+        cluster.runForMs(100);
+        cluster.resumeCommits();
+
+        assertStoredOffset(2);
+        // A client without a generation can commit only if the member has left.
+        new TestConsumer().commitOffset(3);
     }
 
     /** The member commits offset 1 on another connection, and then sends offset 2 on its first one. */

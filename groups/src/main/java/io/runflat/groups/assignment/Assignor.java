@@ -1,12 +1,14 @@
 package io.runflat.groups.assignment;
 
-import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
+import io.runflat.groups.model.PartitionSet;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
+import java.util.SortedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,11 +37,20 @@ public enum Assignor {
         return name().toLowerCase(Locale.ROOT);
     }
 
-    /** Returns the partitions of each member, in the order of {@code members}. */
-    public List<Set<PartitionId>> assignPartitions(List<AssignorInput> members) {
-        return switch (this) {
-            case UNIFORM -> new UniformAssignor(members).assignPartitions();
-            case RANGE -> RangeAssignor.assignPartitions(members);
-        };
+    /** Adds its work to {@code steps}. {@code callback} receives the partitions of each member, in their order. */
+    void assignPartitions(
+            Steps steps,
+            List<AssignorInput> members,
+            SortedMap<TopicId, GroupTopic> topics,
+            Consumer<List<PartitionSet>> callback) {
+        PartitionOwners owners = new PartitionOwners(topics, members.size());
+        steps.addSequence(
+                () -> {
+                    switch (this) {
+                        case UNIFORM -> new UniformAssignor(steps, owners).assignPartitions(members);
+                        case RANGE -> RangeAssignor.assignPartitions(steps, members, owners);
+                    }
+                },
+                () -> owners.collectPartitions(steps, callback));
     }
 }

@@ -1,16 +1,13 @@
 package io.runflat.groups.assignment;
 
-import io.runflat.common.PartitionId;
-import io.runflat.common.TopicId;
 import io.runflat.groups.model.MemberIdentity;
-import java.util.Set;
-import java.util.SortedMap;
+import io.runflat.groups.model.PartitionSet;
+import java.util.BitSet;
 
 /**
  * One member, as an assignor sees it.
  *
- * @param partitionCounts the subscribed topics. Members with equal subscriptions should share one instance
+ * @param topicNumbers those of the subscribed topics
  * @param previousPartitions a partition that several members have counts for the first
  */
-public record AssignorInput(
-        MemberIdentity identity, SortedMap<TopicId, Integer> partitionCounts, Set<PartitionId> previousPartitions) {}
+record AssignorInput(MemberIdentity identity, BitSet topicNumbers, PartitionSet previousPartitions) {}

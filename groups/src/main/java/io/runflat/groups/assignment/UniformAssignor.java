@@ -1,40 +1,40 @@
 package io.runflat.groups.assignment;
 
 import io.runflat.common.PartitionId;
-import io.runflat.common.TopicId;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
-import java.util.Deque;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the previous partitions, gives each free one to its least loaded subscriber, and then moves partitions until no
  * subscriber has two fewer than the owner. With equal subscriptions, that is the fewest moves that reach balance.
  */
 final class UniformAssignor {
+    private static final int NO_INDEX = -1;
     private static final Comparator<Member> LOAD_ORDER =
             Comparator.comparingInt((Member member) -> member.partitionCount).thenComparingInt(member -> member.index);
 
-    private static final class Member {
+    private final class Member {
         final int index;
 
         /** The members with the same topics, this one included. */
         final NavigableSet<Member> peers;
 
-        /** The topic that lost a partition last comes last, so that every topic is spread. */
-        final SequencedMap<TopicId, Deque<PartitionId>> partitions = new LinkedHashMap<>();
+        /**
+         * The partition of each topic that the member got last. The topic that lost a partition last comes last, so
+         * that every topic is spread.
+         */
+        final SequencedMap<GroupTopic, Integer> lastIndexes = new LinkedHashMap<>();
 
         int partitionCount;
 
@@ -44,21 +44,21 @@ final class UniformAssignor {
             peers.add(this);
         }
 
-        void addPartition(PartitionId partitionId) {
-            partitions
-                    .computeIfAbsent(partitionId.topicId(), _ -> new ArrayDeque<>(2))
-                    .add(partitionId);
+        void addPartition(GroupTopic topic, int partitionIndex) {
+            owners.setOwner(topic, partitionIndex, index);
+            earlierIndexes[topic.number()][partitionIndex] =
+                    Objects.requireNonNullElse(lastIndexes.put(topic, partitionIndex), NO_INDEX);
             changeCount(1);
         }
 
-        PartitionId removePartition(TopicId topicId) {
-            Deque<PartitionId> topicPartitions = Objects.requireNonNull(partitions.remove(topicId));
-            PartitionId partitionId = topicPartitions.removeLast();
-            if (!topicPartitions.isEmpty()) {
-                partitions.put(topicId, topicPartitions);
+        int removePartition(GroupTopic topic) {
+            int partitionIndex = Objects.requireNonNull(lastIndexes.remove(topic));
+            int earlierIndex = earlierIndexes[topic.number()][partitionIndex];
+            if (earlierIndex != NO_INDEX) {
+                lastIndexes.put(topic, earlierIndex);
             }
             changeCount(-1);
-            return partitionId;
+            return partitionIndex;
         }
 
         private void changeCount(int delta) {
@@ -68,88 +68,96 @@ final class UniformAssignor {
         }
     }
 
-    private record Topic(boolean[] isAssigned, List<NavigableSet<Member>> subscriberSets) {
-        Member findLeastLoaded() {
-            return subscriberSets.stream()
-                    .map(NavigableSet::first)
-                    .min(LOAD_ORDER)
-                    .orElseThrow();
-        }
-    }
-
+    private final Steps steps;
+    private final PartitionOwners owners;
     private final List<Member> members = new ArrayList<>();
-    private final SortedMap<TopicId, Topic> topics = new TreeMap<>();
+    private final Map<BitSet, NavigableSet<Member>> peerSets = new LinkedHashMap<>();
+    private final NavigableSet<Member> donors = new TreeSet<>(LOAD_ORDER);
 
-    UniformAssignor(List<AssignorInput> inputs) {
-        Map<SortedMap<TopicId, Integer>, NavigableSet<Member>> peerSets = new HashMap<>();
-        for (AssignorInput input : inputs) {
-            Member member =
-                    new Member(members.size(), peerSets.computeIfAbsent(input.partitionCounts(), this::addPeerSet));
-            members.add(member);
-            for (PartitionId partitionId : input.previousPartitions()) {
-                if (partitionId.index() < input.partitionCounts().getOrDefault(partitionId.topicId(), 0)
-                        && !getTopic(partitionId.topicId()).isAssigned()[partitionId.index()]) {
-                    getTopic(partitionId.topicId()).isAssigned()[partitionId.index()] = true;
-                    member.addPartition(partitionId);
-                }
-            }
+    /** By topic number and partition: the one of that topic that its owner got before it. */
+    private final int[][] earlierIndexes;
+
+    /** The peer sets of one topic. Those of all topics would take memory for each pair. */
+    private final List<NavigableSet<Member>> subscriberSets = new ArrayList<>();
+
+    private @Nullable GroupTopic subscriberSetsTopic;
+    private boolean needsBalancing = true;
+
+    UniformAssignor(Steps steps, PartitionOwners owners) {
+        this.steps = steps;
+        this.owners = owners;
+        this.earlierIndexes = new int[owners.getTopics().size()][];
+        owners.getTopics().values().forEach(topic -> earlierIndexes[topic.number()] = new int[topic.partitionCount()]);
+    }
+
+    void assignPartitions(List<AssignorInput> inputs) {
+        steps.addSequence(
+                () -> steps.addForEach(inputs.iterator(), this::addMember),
+                () -> steps.addForEach(owners.getTopics().values().iterator(), this::assignFreePartitions),
+                // A move can enable one from a member that the round has passed. Each lowers the sum of the squared
+                // loads.
+                () -> steps.addLoop(() -> needsBalancing, this::runBalancingRound));
+    }
+
+    private void addMember(AssignorInput input) {
+        Member member = new Member(
+                members.size(), peerSets.computeIfAbsent(input.topicNumbers(), _ -> new TreeSet<>(LOAD_ORDER)));
+        members.add(member);
+        steps.addForEach(input.previousPartitions().iterator(), id -> keepPartition(member, input.topicNumbers(), id));
+    }
+
+    private void keepPartition(Member member, BitSet topicNumbers, PartitionId partitionId) {
+        GroupTopic topic = owners.getTopics().get(partitionId.topicId());
+        if (topic != null
+                && topicNumbers.get(topic.number())
+                && partitionId.index() < topic.partitionCount()
+                && owners.getOwner(topic, partitionId.index()) == PartitionOwners.NO_OWNER) {
+            member.addPartition(topic, partitionId.index());
         }
     }
 
-    List<Set<PartitionId>> assignPartitions() {
-        topics.forEach((topicId, topic) -> {
-            for (int index = 0; index < topic.isAssigned().length; index++) {
-                if (!topic.isAssigned()[index]) {
-                    topic.findLeastLoaded().addPartition(new PartitionId(topicId, index));
-                }
+    private void assignFreePartitions(GroupTopic topic) {
+        steps.addForEach(IntStream.range(0, topic.partitionCount()).iterator(), index -> {
+            if (owners.getOwner(topic, index) == PartitionOwners.NO_OWNER) {
+                findLeastLoaded(topic).addPartition(topic, index);
             }
         });
-        while (runBalancingRound()) {
-            // A move can enable one from a member that the round has passed. Each lowers the sum of the squared loads.
-        }
-        return members.stream()
-                .<Set<PartitionId>>map(member -> member.partitions.values().stream()
-                        .flatMap(Deque::stream)
-                        .collect(Collectors.toCollection(TreeSet::new)))
-                .toList();
     }
 
-    private NavigableSet<Member> addPeerSet(SortedMap<TopicId, Integer> partitionCounts) {
-        NavigableSet<Member> peers = new TreeSet<>(LOAD_ORDER);
-        partitionCounts.forEach((topicId, count) -> topics.computeIfAbsent(
-                        topicId, _ -> new Topic(new boolean[count], new ArrayList<>()))
-                .subscriberSets()
-                .add(peers));
-        return peers;
+    private void runBalancingRound() {
+        needsBalancing = false;
+        steps.addSequence(
+                () -> steps.addForEach(members.iterator(), donors::add),
+                () -> steps.addLoop(() -> !donors.isEmpty(), () -> movePartition(donors.removeLast())));
     }
 
-    /** Returns whether a partition has moved. */
-    private boolean runBalancingRound() {
-        NavigableSet<Member> donors = new TreeSet<>(LOAD_ORDER);
-        donors.addAll(members);
-        boolean hasMoved = false;
-        while (!donors.isEmpty()) {
-            hasMoved |= movePartition(donors.removeLast(), donors);
-        }
-        return hasMoved;
-    }
-
-    /** After a move, both members are in {@code donors}. */
-    private boolean movePartition(Member donor, NavigableSet<Member> donors) {
-        for (TopicId topicId : donor.partitions.keySet()) {
-            Member receiver = getTopic(topicId).findLeastLoaded();
+    /** After a move, both members are in {@link #donors}. */
+    private void movePartition(Member donor) {
+        int initialCount = donor.partitionCount;
+        Iterator<GroupTopic> topics = donor.lastIndexes.keySet().iterator();
+        steps.addLoop(() -> donor.partitionCount == initialCount && topics.hasNext(), () -> {
+            GroupTopic topic = topics.next();
+            Member receiver = findLeastLoaded(topic);
             if (receiver.partitionCount <= donor.partitionCount - 2) {
                 donors.remove(receiver);
-                receiver.addPartition(donor.removePartition(topicId));
+                receiver.addPartition(topic, donor.removePartition(topic));
                 donors.add(receiver);
                 donors.add(donor);
-                return true;
+                needsBalancing = true;
             }
-        }
-        return false;
+        });
     }
 
-    private Topic getTopic(TopicId topicId) {
-        return Objects.requireNonNull(topics.get(topicId));
+    private Member findLeastLoaded(GroupTopic topic) {
+        if (!topic.equals(subscriberSetsTopic)) {
+            subscriberSetsTopic = topic;
+            subscriberSets.clear();
+            peerSets.forEach((topicNumbers, peers) -> {
+                if (topicNumbers.get(topic.number())) {
+                    subscriberSets.add(peers);
+                }
+            });
+        }
+        return subscriberSets.stream().map(NavigableSet::first).min(LOAD_ORDER).orElseThrow();
     }
 }

@@ -1,4 +1,7 @@
-/** Computes which member of a consumer group should own each partition. It has no state and runs on any thread. */
+/**
+ * Computes which member of a consumer group should own each partition. A large computation runs in slices, in a fair
+ * queue with those of other groups.
+ */
 @NullMarked
 package io.runflat.groups.assignment;
 

@@ -1,6 +1,5 @@
 package io.runflat.groups.consumer;
 
-import io.runflat.common.PartitionId;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.log.StoredGroup;
 import io.runflat.groups.membership.GroupContext;
@@ -12,11 +11,11 @@ import io.runflat.groups.model.JoinRequest;
 import io.runflat.groups.model.JoinResult;
 import io.runflat.groups.model.MemberIdentity;
 import io.runflat.groups.model.MemberProfile;
+import io.runflat.groups.model.PartitionSet;
 import io.runflat.groups.model.SyncRequest;
 import io.runflat.groups.model.SyncResult;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -129,7 +128,7 @@ final class ClassicAdapter {
         heartbeats.startRevocation(session);
         ConsumerMember member = session.member;
         boolean needsJoin = !member.revoking().isEmpty()
-                || Objects.requireNonNullElse(target.findPartitions(session.getId()), Set.<PartitionId>of()).stream()
+                || Objects.requireNonNullElse(target.findPartitions(session), PartitionSet.EMPTY).stream()
                         .anyMatch(members::isFree)
                 || (members.hasOnlyClassicMembers() && member.epoch() != members.getEpoch());
         return needsJoin ? CoordinatorError.REBALANCE_IN_PROGRESS : CoordinatorError.NONE;

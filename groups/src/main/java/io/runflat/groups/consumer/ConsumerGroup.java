@@ -49,14 +49,21 @@ public final class ConsumerGroup implements LiveGroup {
     private final HeartbeatProcessor heartbeats;
     private final ClassicAdapter classicAdapter;
 
-    /** {@code stored} gives the group's ID, epoch and timestamp. */
+    /**
+     * @param stored gives the group's ID, epoch and timestamp. It has members only in an upgrade
+     * @param isNew whether the log has nothing of the group
+     */
     public ConsumerGroup(
-            Membership stored, Collection<StoredConsumers.Entry> entries, GroupContext context, Listener listener) {
+            Membership stored,
+            Collection<StoredConsumers.Entry> entries,
+            boolean isNew,
+            GroupContext context,
+            Listener listener) {
         this.id = stored.groupId();
         this.context = context;
         this.listener = listener;
         this.members = new ConsumerMembers(stored, entries, context, this::checkMembers);
-        this.target = new TargetAssignment(context, members);
+        this.target = new TargetAssignment(context, members, isNew);
         this.heartbeats = new HeartbeatProcessor(id, context, members, target);
         this.classicAdapter = new ClassicAdapter(id, context, members, target, heartbeats);
     }
@@ -64,6 +71,11 @@ public final class ConsumerGroup implements LiveGroup {
     /** For a group whose members are those of {@link GroupConversions#convertToConsumers}. */
     public void writeUpgrade() {
         members.writeAllMembers();
+    }
+
+    /** Returns the error that {@link #processHeartbeat} would give the join, and changes nothing. */
+    public CoordinatorError checkJoin(ConsumerHeartbeat request) {
+        return heartbeats.checkJoin(request);
     }
 
     public void processHeartbeat(ConsumerHeartbeat request, Consumer<ConsumerHeartbeat.Result> callback) {
@@ -112,7 +124,7 @@ public final class ConsumerGroup implements LiveGroup {
                 .map(session -> new ConsumerGroupDescription.Entry(
                         session.member,
                         session.subscription,
-                        Objects.requireNonNullElse(target.findPartitions(session.getId()), Set.of())))
+                        Objects.requireNonNullElse(target.findPartitions(session), Set.of())))
                 .toList();
         return new ConsumerGroupDescription(
                 CoordinatorError.NONE,
@@ -132,12 +144,12 @@ public final class ConsumerGroup implements LiveGroup {
         if (members.getSessions().isEmpty()) {
             return GroupState.EMPTY;
         }
-        if (!target.isCurrent()) {
+        if (!target.isCurrent() || target.isIncomplete()) {
             return GroupState.ASSIGNING;
         }
         boolean isStable = members.getSessions().stream()
                 .allMatch(session -> session.member.revoking().isEmpty()
-                        && session.member.assigned().keySet().equals(target.findPartitions(session.getId())));
+                        && session.member.assigned().keySet().equals(target.findPartitions(session)));
         return isStable ? GroupState.STABLE : GroupState.RECONCILING;
     }
 
@@ -194,7 +206,7 @@ public final class ConsumerGroup implements LiveGroup {
     @Override
     public Predicate<String> getSubscriptionFilter() {
         target.refreshTarget();
-        return target::isSubscribed;
+        return target::hasSubscriber;
     }
 
     @Override
@@ -209,6 +221,7 @@ public final class ConsumerGroup implements LiveGroup {
 
     @Override
     public void close() {
+        target.close();
         members.close();
     }
 

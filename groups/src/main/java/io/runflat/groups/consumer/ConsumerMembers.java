@@ -15,11 +15,9 @@ import io.runflat.groups.model.Subscription;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -31,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 final class ConsumerMembers implements UpdateWriter.Source {
+    private static final int REMOVAL_BYTES = 128;
+
     private final GroupContext context;
     private final Runnable onCommitted;
     private final UpdateWriter writer;
@@ -38,12 +38,23 @@ final class ConsumerMembers implements UpdateWriter.Source {
     private final SortedMap<String, MemberSession> sessions = new TreeMap<>();
     private final Map<String, MemberSession> sessionsByInstance = new HashMap<>();
     private final SubscriptionPool subscriptions = new SubscriptionPool();
-    private final Set<PartitionId> ownedPartitions = new HashSet<>();
+    private final OwnedPartitions ownedPartitions = new OwnedPartitions();
     private final String groupId;
     private int epoch;
     private long retentionStartMs;
     private long memberBytes;
+    private long partitionCount;
     private long assignorInputVersion;
+    private long targetPartitionCount;
+    private long targetBytes;
+
+    /** The size of the store's copy when it last had every change. */
+    private long storedBytes;
+
+    /** Of the writer's entries for removed members, since its last commit. */
+    private long removalBytes;
+
+    private boolean isClosed;
 
     /** {@code onCommitted} runs when the log has every change. */
     ConsumerMembers(
@@ -56,6 +67,8 @@ final class ConsumerMembers implements UpdateWriter.Source {
         this.writer = new UpdateWriter(context, this);
         this.memory = context.memory().reserveBytes(0);
         entries.forEach(entry -> insertSession(entry.member(), entry.subscription()));
+        storedBytes = stored.members().isEmpty() ? getLiveBytes() : 0;
+        updateMemory();
     }
 
     Collection<MemberSession> getSessions() {
@@ -77,17 +90,23 @@ final class ConsumerMembers implements UpdateWriter.Source {
     }
 
     boolean isFree(PartitionId partitionId) {
-        return !ownedPartitions.contains(partitionId);
+        return !ownedPartitions.hasPartition(partitionId);
+    }
+
+    long getPartitionCount() {
+        return partitionCount;
+    }
+
+    /** Reserves both copies of the target's partitions, also while they have no owner. */
+    void chargeTarget(long targetPartitionCount, long targetBytes) {
+        this.targetPartitionCount = targetPartitionCount;
+        this.targetBytes = targetBytes;
+        updateMemory();
     }
 
     /** Changes with the set of members, their subscriptions and their preferred assignors. */
     long getAssignorInputVersion() {
         return assignorInputVersion;
-    }
-
-    /** The subscribed topics have changed. */
-    void invalidateAssignorInput() {
-        assignorInputVersion++;
     }
 
     int getEpoch() {
@@ -123,16 +142,18 @@ final class ConsumerMembers implements UpdateWriter.Source {
     void updateMember(MemberSession session, ConsumerMember member) {
         ConsumerMember previous = session.member;
         if (!member.equals(previous)) {
-            Set<PartitionId> owned = member.listOwnedPartitions();
-            Set<PartitionId> released = previous.listOwnedPartitions();
-            released.removeAll(owned);
-            ownedPartitions.addAll(owned);
+            List<PartitionId> released = previous.streamOwnedPartitions()
+                    .filter(id -> !member.ownsPartition(id))
+                    .toList();
+            member.streamOwnedPartitions().forEach(ownedPartitions::addPartition);
             if (!Objects.equals(
                     member.profile().assignorName(), previous.profile().assignorName())) {
                 assignorInputVersion++;
             }
             session.member = member;
-            addMemberBytes(HeapEstimates.estimateConsumer(member) - HeapEstimates.estimateConsumer(previous));
+            countMember(previous, -1);
+            countMember(member, 1);
+            updateMemory();
             writer.recordChange(session.getId(), released);
         }
     }
@@ -149,7 +170,8 @@ final class ConsumerMembers implements UpdateWriter.Source {
     void removeMember(MemberSession session) {
         deleteSession(session);
         releaseSubscription(session.subscription);
-        writer.recordChange(session.getId(), session.member.listOwnedPartitions());
+        writer.recordChange(
+                session.getId(), session.member.streamOwnedPartitions().toList());
     }
 
     /** See {@link UpdateWriter#awaitCommit}. */
@@ -172,6 +194,7 @@ final class ConsumerMembers implements UpdateWriter.Source {
     }
 
     void close() {
+        isClosed = true;
         sessions.values().forEach(MemberSession::cancelTimeouts);
         sessions.clear();
         writer.close();
@@ -191,11 +214,14 @@ final class ConsumerMembers implements UpdateWriter.Source {
 
     @Override
     public void onReleased(List<PartitionId> partitionIds) {
-        partitionIds.forEach(ownedPartitions::remove);
+        partitionIds.forEach(ownedPartitions::removePartition);
+        removalBytes = 0;
     }
 
     @Override
     public void onIdle() {
+        storedBytes = getLiveBytes();
+        updateMemory();
         onCommitted.run();
     }
 
@@ -205,9 +231,10 @@ final class ConsumerMembers implements UpdateWriter.Source {
         if (member.identity().instanceId() != null) {
             sessionsByInstance.put(member.identity().instanceId(), session);
         }
-        ownedPartitions.addAll(member.listOwnedPartitions());
+        member.streamOwnedPartitions().forEach(ownedPartitions::addPartition);
         assignorInputVersion++;
-        addMemberBytes(HeapEstimates.estimateConsumer(member));
+        countMember(member, 1);
+        updateMemory();
         return session;
     }
 
@@ -215,7 +242,8 @@ final class ConsumerMembers implements UpdateWriter.Source {
         session.cancelTimeouts();
         sessions.remove(session.getId());
         sessionsByInstance.remove(session.member.identity().instanceId());
-        addMemberBytes(-HeapEstimates.estimateConsumer(session.member));
+        countMember(session.member, -1);
+        removalBytes += REMOVAL_BYTES + HeapEstimates.estimateText(session.getId());
     }
 
     /** With its last subscriber, the group may give up a topic. */
@@ -224,11 +252,26 @@ final class ConsumerMembers implements UpdateWriter.Source {
             retentionStartMs = context.clock().estimateWriteTimeMs();
         }
         assignorInputVersion++;
-        addMemberBytes(0);
+        updateMemory();
     }
 
-    private void addMemberBytes(long byteCount) {
-        memberBytes += byteCount;
-        memory.setBytes(memberBytes + subscriptions.getHeapBytes());
+    private void countMember(ConsumerMember member, int sign) {
+        memberBytes += sign * HeapEstimates.estimateConsumer(member);
+        partitionCount += (long) sign * member.getOwnedCount();
+    }
+
+    private long getLiveBytes() {
+        return memberBytes + subscriptions.getHeapBytes();
+    }
+
+    /**
+     * Also reserves what the store's copy has yet to gain, so that concurrent groups cannot pass the limit together.
+     */
+    private void updateMemory() {
+        if (!isClosed) {
+            long copyBytes =
+                    getLiveBytes() + HeapEstimates.PARTITION_BYTES * Math.max(targetPartitionCount - partitionCount, 0);
+            memory.setBytes(copyBytes + Math.max(copyBytes - storedBytes, 0) + targetBytes + removalBytes);
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.runflat.groups.consumer;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.log.HeapEstimates;
 import io.runflat.groups.membership.GroupContext;
@@ -12,12 +13,12 @@ import io.runflat.groups.model.MemberIdentity;
 import io.runflat.groups.model.MemberProfile;
 import io.runflat.groups.model.Subscription;
 import io.runflat.metadata.GroupSetting;
-import io.runflat.metadata.TopicInfo;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +66,14 @@ final class HeartbeatProcessor {
         }
     }
 
+    /** Returns the error that {@link #processHeartbeat} would give the join, and changes nothing. */
+    CoordinatorError checkJoin(ConsumerHeartbeat request) {
+        return checkJoin(
+                request,
+                members.findSession(request.member().memberId()),
+                members.findStaticSession(request.member().instanceId()));
+    }
+
     /** {@code session} is that of the identity's member ID. */
     CoordinatorError checkIdentity(MemberIdentity identity, @Nullable MemberSession session) {
         MemberSession instance = members.findStaticSession(identity.instanceId());
@@ -79,7 +88,7 @@ final class HeartbeatProcessor {
         members.updateMember(
                 session,
                 new Reconciler(_ -> false, _ -> true, members::raiseEpoch)
-                        .reconcileMember(member, member.epoch(), null, target.findPartitions(session.getId())));
+                        .reconcileMember(member, member.epoch(), null, target.findPartitions(session)));
         renewSession(session);
         if (!session.member.equals(member)) {
             restartRevocationTimeout(session);
@@ -99,7 +108,7 @@ final class HeartbeatProcessor {
         boolean hasMissedResponse = request.epoch() == member.previousEpoch()
                 && session.reportedEpoch != member.epoch()
                 && request.ownedPartitions() != null
-                && member.listOwnedPartitions().containsAll(request.ownedPartitions());
+                && request.ownedPartitions().stream().allMatch(member::ownsPartition);
         return request.epoch() < 0 || (!member.hasLeft() && (request.epoch() == member.epoch() || hasMissedResponse))
                 ? CoordinatorError.NONE
                 : CoordinatorError.FENCED_MEMBER_EPOCH;
@@ -155,8 +164,7 @@ final class HeartbeatProcessor {
         if ((session == null || !subscription.equals(session.subscription)) && !members.hasSubscription(subscription)) {
             growthBytes += HeapEstimates.estimateSubscription(subscription);
         }
-        return context.memory()
-                .admitGrowth(2 * growthBytes, members.getSessions().isEmpty());
+        return context.memory().admitGrowth(2 * growthBytes, /* createsGroup= */ false);
     }
 
     private MemberSession createSession(ConsumerHeartbeat request, @Nullable MemberSession predecessor) {
@@ -183,11 +191,13 @@ final class HeartbeatProcessor {
         members.updateSubscription(session, request.mergeSubscription(session.subscription));
         members.updateMember(session, previous.withProfile(request.mergeProfile(previous.profile())));
         target.refreshTarget();
-        Set<PartitionId> partitions = target.findPartitions(session.getId());
-        members.updateMember(
-                session,
-                new Reconciler(members::isFree, id -> isSubscribed(session.subscription, id), members::raiseEpoch)
-                        .reconcileMember(session.member, request.epoch(), request.ownedPartitions(), partitions));
+        if (target.isRejected()) {
+            removeMember(session, "group.memory.bytes admits none of the group's partitions");
+            return Result.createFailure(CoordinatorError.GROUP_MAX_SIZE_REACHED);
+        }
+        Set<PartitionId> partitions = target.findPartitions(session);
+        Set<PartitionId> expected = partitions != null ? partitions : findInterimPartitions(session, request);
+        reconcileMember(session, request, expected);
         if (session.member.isClassic() && members.hasOnlyClassicMembers()) {
             // A downgrade needs one epoch for all members.
             members.updateMember(session, session.member.withEpoch(members.getEpoch()));
@@ -206,13 +216,40 @@ final class HeartbeatProcessor {
                 && (request.ownedPartitions() == null
                         ? session.hasConfirmedAssignment
                         : request.ownedPartitions().equals(assigned));
-        boolean isWaiting = !target.isCurrent() || partitions == null || !assigned.containsAll(partitions);
+        boolean isWaiting = !target.isCurrent()
+                || partitions == null
+                || !(assigned.equals(partitions) || assigned.containsAll(partitions));
         return new Result(
                 CoordinatorError.NONE,
                 session.getId(),
                 member.epoch(),
                 session.computeIntervalMs(isWaiting, getHeartbeatIntervalMs()),
-                session.hasConfirmedAssignment && request.topicNames() == null ? null : assigned);
+                expected == null || (session.hasConfirmedAssignment && request.topicNames() == null) ? null : assigned);
+    }
+
+    /**
+     * Returns the partitions that a member keeps until its target is known. Only the assignor's thread runs a pattern,
+     * so a member with one gets no assignment meanwhile, for which this returns null. A joining member needs one, and
+     * owns nothing.
+     */
+    private @Nullable Set<PartitionId> findInterimPartitions(MemberSession session, ConsumerHeartbeat request) {
+        return session.subscription.pattern().isEmpty() || request.epoch() == ConsumerHeartbeat.JOIN_EPOCH
+                ? session.member
+                        .getAssignedPartitions()
+                        .filterTopics(topicId -> target.isNamed(session.subscription, topicId))
+                : null;
+    }
+
+    private void reconcileMember(
+            MemberSession session, ConsumerHeartbeat request, @Nullable Set<PartitionId> expected) {
+        // librdkafka ignores a topic ID that it cannot resolve, and so would never report the revocation.
+        ConsumerMember member = session.member.removeUnreported(
+                id -> !context.shard().getImage().topics().containsKey(id.topicId()));
+        Predicate<TopicId> isSubscribed = target.createTopicFilter(session.subscription);
+        members.updateMember(
+                session,
+                new Reconciler(members::isFree, id -> isSubscribed.test(id.topicId()), members::raiseEpoch)
+                        .reconcileMember(member, request.epoch(), request.ownedPartitions(), expected));
     }
 
     private void leaveGroup(MemberSession session, boolean expectsSuccessor) {
@@ -279,17 +316,9 @@ final class HeartbeatProcessor {
 
     /** Includes a partition whose revocation waits for the member's report. */
     private boolean mustGiveUpPartitions(MemberSession session) {
-        Set<PartitionId> partitions = target.findPartitions(session.getId());
+        Set<PartitionId> partitions = target.findPartitions(session);
         return !session.member.revoking().isEmpty()
                 || (partitions != null && !partitions.containsAll(session.member.unreported()));
-    }
-
-    /** Any existing topic may match a pattern. */
-    private boolean isSubscribed(Subscription subscription, PartitionId partitionId) {
-        TopicInfo topic = context.shard().getImage().topics().get(partitionId.topicId());
-        return topic != null
-                && (!subscription.pattern().isEmpty()
-                        || Collections.binarySearch(subscription.topicNames(), topic.name()) >= 0);
     }
 
     private void restartRevocationTimeout(MemberSession session) {

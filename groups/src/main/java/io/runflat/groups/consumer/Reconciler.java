@@ -43,10 +43,16 @@ record Reconciler(Predicate<PartitionId> isFree, Predicate<PartitionId> isSubscr
         if (!hasGivenUp(owned, member.revoking())) {
             return member;
         }
-        Set<PartitionId> unreported = new TreeSet<>(isJoining ? List.of() : member.unreported());
-        unreported.removeIf(id -> (owned != null && owned.contains(id)) || !isSubscribed.test(id));
         Set<PartitionId> expected =
                 Objects.requireNonNullElse(target, member.assigned().keySet());
+        if (!isJoining
+                && member.revoking().isEmpty()
+                && member.unreported().isEmpty()
+                && expected.equals(member.assigned().keySet())) {
+            return member;
+        }
+        Set<PartitionId> unreported = new TreeSet<>(isJoining ? List.of() : member.unreported());
+        unreported.removeIf(id -> (owned != null && owned.contains(id)) || !isSubscribed.test(id));
         SortedMap<PartitionId, Integer> assigned = new TreeMap<>();
         SortedMap<PartitionId, Integer> revoking = new TreeMap<>();
         member.assigned()

@@ -1,173 +1,200 @@
 package io.runflat.groups.consumer;
 
-import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import io.runflat.groups.assignment.Assignor;
-import io.runflat.groups.assignment.AssignorInput;
-import io.runflat.groups.assignment.TopicResolver;
+import io.runflat.groups.assignment.Target;
+import io.runflat.groups.assignment.TargetComputation;
 import io.runflat.groups.membership.GroupContext;
-import io.runflat.groups.model.MemberIdentity;
+import io.runflat.groups.model.PartitionSet;
 import io.runflat.groups.model.Subscription;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicInfo;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The partitions that each member of one group should own. Heartbeats start the computation, at most one at a time. A
- * large one runs on the assignor's thread. Owned by the shard's event loop.
+ * large one runs on the assignor's thread, so its result is checked against the present subscription and topics
+ * whenever it is read. Owned by the shard's event loop.
  */
 final class TargetAssignment {
     /** Of partitions times distinct subscriptions, and of members times topics. */
     private static final int MAX_INLINE_WORK = 1_000;
 
-    private record MemberInput(
-            MemberIdentity identity, Subscription subscription, Set<PartitionId> previousPartitions) {}
-
-    private record Result(
-            long inputVersion,
-            Assignor assignor,
-            Map<Subscription, SortedMap<TopicId, Integer>> topicsBySubscription,
-            Map<String, Set<PartitionId>> partitionsByMember) {}
+    /** After a computation that lacked memory. */
+    private static final long RETRY_DELAY_MS = 1_000;
 
     private final GroupContext context;
     private final ConsumerMembers members;
-    private @Nullable Result result;
+    private final boolean isNewGroup;
+    private @Nullable Target result;
+    private long resultInputVersion;
     private long resolvedImageVersion = -1;
-    private boolean isComputing;
+    private @Nullable TargetComputation computation;
+    private boolean isCheckingTopics;
+    private boolean hasFailed;
+    private long retryTimeMs;
+    private boolean isClosed;
 
-    TargetAssignment(GroupContext context, ConsumerMembers members) {
+    TargetAssignment(GroupContext context, ConsumerMembers members, boolean isNewGroup) {
         this.context = context;
         this.members = members;
+        this.isNewGroup = isNewGroup;
     }
 
     /** Returns whether the target is that of the present members and subscriptions. */
     boolean isCurrent() {
-        return result != null && result.inputVersion() == members.getAssignorInputVersion();
+        return result != null && resultInputVersion == members.getAssignorInputVersion();
     }
 
-    /** Returns null for a member that joined after the start of the last finished computation. */
+    /** See {@link Target#isIncomplete}. */
+    boolean isIncomplete() {
+        return result != null && result.isIncomplete();
+    }
+
+    /** See {@link Target#isRejected}. */
+    boolean isRejected() {
+        return result != null && isCurrent() && result.isRejected();
+    }
+
+    /** Returns null unless a computation for the member's present subscription has ended. */
     @Nullable
-    Set<PartitionId> findPartitions(String memberId) {
-        return result == null ? null : result.partitionsByMember().get(memberId);
+    PartitionSet findPartitions(MemberSession session) {
+        Target.Entry entry = result == null ? null : result.findEntry(session.member.identity());
+        return entry == null || !entry.subscription().equals(session.subscription)
+                ? null
+                : entry.partitions().filterTopics(topicId -> isSelectable(session.subscription, topicId));
+    }
+
+    /** Matches the existing topics of {@code subscription}, and any that its pattern may match until that is known. */
+    Predicate<TopicId> createTopicFilter(Subscription subscription) {
+        if (subscription.pattern().isEmpty()) {
+            return topicId -> isNamed(subscription, topicId);
+        }
+        Predicate<TopicId> isResolved = result == null ? _ -> true : result.createTopicFilter(subscription);
+        return topicId ->
+                isNamed(subscription, topicId) || (isSelectable(subscription, topicId) && isResolved.test(topicId));
+    }
+
+    /** Returns whether the topic exists, and {@code subscription} has its name. */
+    boolean isNamed(Subscription subscription, TopicId topicId) {
+        TopicInfo topic = context.shard().getImage().topics().get(topicId);
+        return topic != null && subscription.hasName(topic.name());
     }
 
     Assignor getAssignor() {
-        return result == null ? Assignor.UNIFORM : result.assignor();
+        return result == null ? Assignor.UNIFORM : result.getAssignor();
     }
 
     /** Returns true while that is unknown. */
-    boolean isSubscribed(String topicName) {
+    boolean hasSubscriber(String topicName) {
         TopicInfo topic = context.shard().getImage().topicsByName().get(topicName);
-        return result == null
-                || !isCurrent()
-                || topic == null
-                || result.topicsBySubscription().values().stream().anyMatch(topics -> topics.containsKey(topic.id()));
+        return result == null || !isCurrent() || result.isIncomplete() || topic == null || result.hasTopic(topic.id());
     }
 
     void refreshTarget() {
+        boolean isRetryDue = context.loop().getClock().getMonotonicMs() >= retryTimeMs;
+        if (computation != null || isCheckingTopics || (hasFailed && !isRetryDue)) {
+            return;
+        }
         ClusterImage image = context.shard().getImage();
-        if (isComputing || (isCurrent() && image.version() == resolvedImageVersion)) {
-            return;
+        if (result == null || !isCurrent() || hasFailed || (result.isIncomplete() && isRetryDue)) {
+            startComputation();
+        } else if (image.version() != resolvedImageVersion && result.isFromWorker()) {
+            checkTopics(result, image);
+        } else if (image.version() != resolvedImageVersion) {
+            startComputation();
         }
+    }
+
+    void close() {
+        isClosed = true;
+        if (computation != null) {
+            computation.cancel();
+        }
+    }
+
+    private boolean isSelectable(Subscription subscription, TopicId topicId) {
+        ClusterImage image = context.shard().getImage();
+        TopicInfo topic = image.topics().get(topicId);
+        return topic != null && (subscription.hasName(topic.name()) || subscription.mayMatch(topic.name(), image));
+    }
+
+    /** Most images change no topic, and then need no work for each member. */
+    private void checkTopics(Target previous, ClusterImage image) {
         resolvedImageVersion = image.version();
-        Result previous = result;
-        if (previous != null && isCurrent()) {
-            checkTopics(previous, image);
-            return;
-        }
+        isCheckingTopics = true;
+        context.assignments()
+                .checkTopics(
+                        previous,
+                        image,
+                        haveChanged -> context.loop().execute(() -> {
+                            isCheckingTopics = false;
+                            if (!isClosed && (haveChanged || !isCurrent())) {
+                                startComputation();
+                            }
+                        }));
+    }
+
+    private void startComputation() {
+        ClusterImage image = context.shard().getImage();
+        resolvedImageVersion = image.version();
         long inputVersion = members.getAssignorInputVersion();
-        List<MemberInput> inputs = listInputs();
+        List<TargetComputation.Member> inputs = members.getSessions().stream()
+                .map(session -> new TargetComputation.Member(session.member, session.subscription))
+                .toList();
         Assignor assignor = Assignor.selectAssignor(members.getSessions().stream()
                 .map(session ->
                         Objects.requireNonNullElse(session.member.profile().assignorName(), ""))
                 .toList());
-        runComputation(
-                isSmall(inputs.stream().map(MemberInput::subscription).toList(), image),
-                () -> computeResult(inputVersion, assignor, inputs, image),
-                computed -> result = computed);
-    }
-
-    /** Most images change none of the group's topics, and then need no assignor. */
-    private void checkTopics(Result previous, ClusterImage image) {
-        runComputation(
-                isSmall(previous.topicsBySubscription().keySet(), image),
-                () -> previous.topicsBySubscription().entrySet().stream()
-                        .allMatch(entry -> entry.getValue().equals(TopicResolver.resolveTopics(entry.getKey(), image))),
-                isUnchanged -> {
-                    if (!isUnchanged) {
-                        members.invalidateAssignorInput();
-                        refreshTarget();
-                    }
-                });
-    }
-
-    private <T> void runComputation(boolean isSmall, Supplier<T> computation, Consumer<T> callback) {
-        if (isSmall) {
-            callback.accept(computation.get());
-            return;
+        TargetComputation started = new TargetComputation(
+                new TargetComputation.Input(inputs, assignor, result, isCurrent(), isNewGroup), context.memory());
+        if (isSmall(inputs, image)) {
+            started.runInline(image);
+            completeComputation(started, inputVersion);
+        } else {
+            computation = started;
+            context.assignments()
+                    .startComputation(
+                            started,
+                            image,
+                            () -> context.loop().execute(() -> completeComputation(started, inputVersion)));
         }
-        isComputing = true;
-        context.assignorLoop().execute(() -> {
-            T value = computation.get();
-            context.loop().execute(() -> {
-                isComputing = false;
-                callback.accept(value);
-            });
-        });
     }
 
-    /** Starts from the last target, so that a change during a rebalance does not move its partitions again. */
-    private List<MemberInput> listInputs() {
-        return members.getSessions().stream()
-                .map(session -> new MemberInput(
-                        session.member.identity(),
-                        session.subscription,
-                        Objects.requireNonNullElse(
-                                findPartitions(session.getId()),
-                                session.member.assigned().keySet())))
-                .toList();
+    private void completeComputation(TargetComputation ended, long inputVersion) {
+        computation = null;
+        Target computed = ended.getResult();
+        hasFailed = computed == null;
+        retryTimeMs = context.loop().getClock().getMonotonicMs() + RETRY_DELAY_MS;
+        if (computed != null && !isClosed) {
+            result = computed;
+            resultInputVersion = inputVersion;
+            members.chargeTarget(computed.getPartitionCount(), computed.getHeapBytes());
+        }
+        ended.releaseMemory();
     }
 
-    private static boolean isSmall(Collection<Subscription> subscriptions, ClusterImage image) {
+    private boolean isSmall(List<TargetComputation.Member> inputs, ClusterImage image) {
         long work = 0;
-        for (Subscription subscription : subscriptions) {
-            work += 1 + subscription.topicNames().size();
-            if (!subscription.pattern().isEmpty() || work > MAX_INLINE_WORK) {
+        Set<Subscription> subscriptions = new HashSet<>();
+        for (TargetComputation.Member input : inputs) {
+            work += 1 + input.subscription().topicNames().size();
+            if (!input.subscription().pattern().isEmpty() || work > MAX_INLINE_WORK) {
                 return false;
             }
+            subscriptions.add(input.subscription());
         }
-        for (Subscription subscription : new HashSet<>(subscriptions)) {
-            work += TopicResolver.resolveTopics(subscription, image).values().stream()
-                    .mapToLong(count -> count)
-                    .sum();
-        }
-        return work <= MAX_INLINE_WORK;
-    }
-
-    private static Result computeResult(
-            long inputVersion, Assignor assignor, List<MemberInput> members, ClusterImage image) {
-        Map<Subscription, SortedMap<TopicId, Integer>> topics = new HashMap<>();
-        List<AssignorInput> inputs = members.stream()
-                .map(member -> new AssignorInput(
-                        member.identity(),
-                        topics.computeIfAbsent(member.subscription(), key -> TopicResolver.resolveTopics(key, image)),
-                        member.previousPartitions()))
-                .toList();
-        List<Set<PartitionId>> assignments = assignor.assignPartitions(inputs);
-        Map<String, Set<PartitionId>> partitionsByMember = new HashMap<>();
-        for (int index = 0; index < inputs.size(); index++) {
-            partitionsByMember.put(inputs.get(index).identity().memberId(), assignments.get(index));
-        }
-        return new Result(inputVersion, assignor, topics, partitionsByMember);
+        work += subscriptions.stream()
+                .flatMap(subscription -> subscription.topicNames().stream())
+                .map(name -> image.topicsByName().get(name))
+                .mapToLong(topic -> topic == null ? 0 : topic.partitions().size())
+                .sum();
+        long previousCount = Math.max(members.getPartitionCount(), result == null ? 0 : result.getPartitionCount());
+        return work <= MAX_INLINE_WORK && previousCount <= MAX_INLINE_WORK;
     }
 }

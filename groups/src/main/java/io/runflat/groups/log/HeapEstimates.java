@@ -14,9 +14,14 @@ public final class HeapEstimates {
     /** Includes the timer and the longest generated ID. */
     public static final int MEMBER_BYTES = 1024;
 
+    /** Of a member of the consumer protocol. The coordinator's copy includes its indexes, target and assignor. */
+    public static final int PARTITION_BYTES = 96;
+
+    /** Of a topic in a coordinator's target and indexes. */
+    public static final int TOPIC_BYTES = 256;
+
     private static final int GROUP_BYTES = 512;
     private static final int OFFSET_BYTES = 192;
-    private static final int PARTITION_BYTES = 160;
     private static final int OBJECT_BYTES = 48;
 
     private HeapEstimates() {}
@@ -49,8 +54,7 @@ public final class HeapEstimates {
                 + estimateText(member.identity().instanceId())
                 + estimateText(member.profile().clientId())
                 + estimateText(member.profile().rackId())
-                + (long) PARTITION_BYTES
-                        * (member.assigned().size() + member.revoking().size());
+                + (long) PARTITION_BYTES * member.getOwnedCount();
     }
 
     public static long estimateSubscription(Subscription subscription) {

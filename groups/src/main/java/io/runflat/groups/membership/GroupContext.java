@@ -3,6 +3,7 @@ package io.runflat.groups.membership;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.EventLoop;
 import io.runflat.coordinator.LogWriter;
+import io.runflat.groups.assignment.AssignmentWorker;
 import io.runflat.groups.log.LogEntry.GroupChange;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupMemory;
@@ -14,7 +15,7 @@ public record GroupContext(
         GroupConfig config,
         GroupMemory memory,
         Shard shard,
-        EventLoop assignorLoop,
+        AssignmentWorker assignments,
         ClusterClock clock,
         RandomGenerator random,
         LogWriter<GroupChange> writer) {

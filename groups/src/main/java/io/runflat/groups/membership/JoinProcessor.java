@@ -4,6 +4,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.log.HeapEstimates;
 import io.runflat.groups.log.LogEntry.StaticMemberBinding;
+import io.runflat.groups.log.StoredGroup;
 import io.runflat.groups.model.GroupState;
 import io.runflat.groups.model.JoinRequest;
 import io.runflat.groups.model.JoinResult;
@@ -125,7 +126,10 @@ final class JoinProcessor {
             CodeProbes.recordHit("groups.static_member_replaced");
             rebalancer.replaceMember(previous, identity, request.profile());
             String protocolName = rebalancer.getProtocolName();
+            boolean hasOtherTopics = request.protocolType().equals(StoredGroup.CONSUMER_PROTOCOL_TYPE)
+                    && !Subscriptions.haveSameTopics(previous.getProfile(), request.profile(), protocolName);
             if (rebalancer.getState() != GroupState.STABLE
+                    || hasOtherTopics
                     || !members.selectProtocol(protocolName).equals(protocolName)) {
                 rebalancer.prepareRebalance("static member " + instanceId + " restarted");
             }

@@ -3,9 +3,11 @@ package io.runflat.groups.model;
 import io.runflat.common.PartitionId;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
+import java.util.NavigableMap;
 import java.util.SortedMap;
-import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,13 @@ public record ConsumerMember(
         }
     }
 
+    /** Every replica keeps these collections, also those that a release without their admission has stored. */
+    public ConsumerMember {
+        assigned = PartitionEpochs.copyEpochs(assigned);
+        revoking = PartitionEpochs.copyEpochs(revoking);
+        unreported = PartitionSet.copyToList(unreported);
+    }
+
     public static ConsumerMember createUnassigned(MemberIdentity identity, Profile profile) {
         return new ConsumerMember(
                 identity, profile, 0, 0, false, Collections.emptySortedMap(), Collections.emptySortedMap(), List.of());
@@ -67,10 +76,39 @@ public record ConsumerMember(
         return new ConsumerMember(identity, newProfile, epoch, previousEpoch, hasLeft, assigned, revoking, unreported);
     }
 
-    public Set<PartitionId> listOwnedPartitions() {
-        Set<PartitionId> partitionIds = new TreeSet<>(assigned.keySet());
-        partitionIds.addAll(revoking.keySet());
-        return partitionIds;
+    /** Removes assigned partitions that the member has not reported, and that it cannot be reading. */
+    public ConsumerMember removeUnreported(Predicate<PartitionId> isRemoved) {
+        List<PartitionId> removed = unreported.stream().filter(isRemoved).toList();
+        if (removed.isEmpty()) {
+            return this;
+        }
+        NavigableMap<PartitionId, Integer> kept = new TreeMap<>(assigned);
+        removed.forEach(kept::remove);
+        return new ConsumerMember(
+                identity,
+                profile,
+                epoch,
+                previousEpoch,
+                hasLeft,
+                kept,
+                revoking,
+                unreported.stream().filter(kept::containsKey).toList());
+    }
+
+    public PartitionSet getAssignedPartitions() {
+        return PartitionSet.copyPartitions(assigned.keySet());
+    }
+
+    public Stream<PartitionId> streamOwnedPartitions() {
+        return Stream.concat(assigned.keySet().stream(), revoking.keySet().stream());
+    }
+
+    public int getOwnedCount() {
+        return assigned.size() + revoking.size();
+    }
+
+    public boolean ownsPartition(PartitionId partitionId) {
+        return assigned.containsKey(partitionId) || revoking.containsKey(partitionId);
     }
 
     /** Returns whether the member has owned the partition without interruption since {@code memberEpoch}. */

@@ -3,13 +3,16 @@ package io.runflat.groups.model;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.runflat.common.MalformedDataException;
 import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicInfo;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -20,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The subscriptions and assignments that classic consumers exchange through their coordinator. A later version only
- * appends fields. Each parser returns null for malformed bytes, and omits the partitions of topics that do not exist.
+ * appends fields. Each parser returns null for malformed bytes and for a list of more than
+ * {@link Subscription#MAX_TOPIC_COUNT} topics, and omits partitions that do not exist.
  */
 public final class ConsumerProtocol {
     private static final int FIRST_VERSION_WITH_OWNED_PARTITIONS = 1;
@@ -30,12 +34,20 @@ public final class ConsumerProtocol {
 
     private ConsumerProtocol() {}
 
-    /** Ignores the rest of the subscription. */
-    public static @Nullable List<String> parseTopicNames(byte[] subscription) {
+    /** Returns a view of the subscription's list of names, and decodes none of them. */
+    public static @Nullable ByteBuffer findTopicList(byte[] subscription) {
         return parseBytes(subscription, input -> {
             input.getShort();
-            return readTopicNames(input);
+            for (int remainingCount = readTopicCount(input); remainingCount > 0; remainingCount--) {
+                skipBytes(input, Short.toUnsignedInt(input.getShort()));
+            }
+            return input.slice(Short.BYTES, input.position() - Short.BYTES);
         });
+    }
+
+    /** Returns the sorted and distinct names of a result of {@link #findTopicList}. */
+    public static List<String> parseTopicList(ByteBuffer topicList) {
+        return readTopicNames(topicList.duplicate());
     }
 
     public static @Nullable ClassicSubscription parseSubscription(byte[] subscription, ClusterImage image) {
@@ -45,11 +57,7 @@ public final class ConsumerProtocol {
             if (version < FIRST_VERSION_WITH_OWNED_PARTITIONS) {
                 return new ClassicSubscription(topicNames, Set.of());
             }
-            int userDataBytes = Math.max(0, input.getInt());
-            if (userDataBytes > input.remaining()) {
-                return null;
-            }
-            input.position(input.position() + userDataBytes);
+            skipBytes(input, Math.max(0, input.getInt()));
             return new ClassicSubscription(topicNames, readPartitions(input, image));
         });
     }
@@ -88,31 +96,53 @@ public final class ConsumerProtocol {
     private static <T> @Nullable T parseBytes(byte[] bytes, Function<ByteBuffer, @Nullable T> parser) {
         try {
             return parser.apply(ByteBuffer.wrap(bytes));
-        } catch (BufferUnderflowException _) {
+        } catch (BufferUnderflowException | MalformedDataException _) {
             return null;
         }
     }
 
     private static List<String> readTopicNames(ByteBuffer input) {
         Set<String> topicNames = new TreeSet<>();
-        for (int remainingCount = input.getInt(); remainingCount > 0; remainingCount--) {
+        for (int remainingCount = readTopicCount(input); remainingCount > 0; remainingCount--) {
             topicNames.add(readString(input));
         }
         return List.copyOf(topicNames);
     }
 
     private static Set<PartitionId> readPartitions(ByteBuffer input, ClusterImage image) {
-        Set<PartitionId> partitionIds = new TreeSet<>();
-        for (int topicCount = input.getInt(); topicCount > 0; topicCount--) {
+        SortedMap<TopicId, BitSet> indexesByTopic = new TreeMap<>();
+        for (int topicCount = readTopicCount(input); topicCount > 0; topicCount--) {
             TopicInfo topic = image.topicsByName().get(readString(input));
-            for (int partitionCount = input.getInt(); partitionCount > 0; partitionCount--) {
+            int partitionCount = topic == null ? 0 : topic.partitions().size();
+            BitSet indexes =
+                    topic == null ? new BitSet(0) : indexesByTopic.computeIfAbsent(topic.id(), _ -> new BitSet());
+            for (int remainingCount = input.getInt(); remainingCount > 0; remainingCount--) {
                 int index = input.getInt();
-                if (topic != null && index >= 0) {
-                    partitionIds.add(new PartitionId(topic.id(), index));
+                if (index >= 0 && index < partitionCount) {
+                    indexes.set(index);
                 }
             }
         }
-        return partitionIds;
+        PartitionSet.Builder builder = new PartitionSet.Builder(
+                indexesByTopic.values().stream().mapToInt(BitSet::cardinality).sum());
+        indexesByTopic.forEach(
+                (topicId, indexes) -> indexes.stream().forEach(index -> builder.addPartition(topicId, index)));
+        return builder.buildSet();
+    }
+
+    private static int readTopicCount(ByteBuffer input) {
+        int topicCount = input.getInt();
+        if (topicCount > Subscription.MAX_TOPIC_COUNT) {
+            throw new MalformedDataException("topicCount=" + topicCount + " exceeds " + Subscription.MAX_TOPIC_COUNT);
+        }
+        return topicCount;
+    }
+
+    private static void skipBytes(ByteBuffer input, int byteCount) {
+        if (byteCount > input.remaining()) {
+            throw new BufferUnderflowException();
+        }
+        input.position(input.position() + byteCount);
     }
 
     private static String readString(ByteBuffer input) {

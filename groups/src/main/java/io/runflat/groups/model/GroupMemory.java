@@ -10,12 +10,12 @@ import org.slf4j.LoggerFactory;
  * The estimated heap of a broker's groups, members and offsets, or of its transactional IDs, on leaders and followers.
  * Thread-safe.
  *
- * <p>Only coordinators ask for admission: a follower must apply whatever is committed.
+ * <p>Only coordinators ask for admission. A follower discards its copy of a partition while the limit is exceeded, and
+ * that copy still counts for admission, because any election needs it again.
  *
  * <p>At the limit, JoinGroup gets {@code GROUP_MAX_SIZE_REACHED}, SyncGroup {@code MESSAGE_TOO_LARGE} and OffsetCommit
  * {@code INVALID_COMMIT_OFFSET_SIZE}. Heartbeats, deletions and new values for existing offsets work at the limit, also
- * beside a refused partition; longer metadata may use a further quarter. A follower applies what its leaders admitted,
- * so it can exceed the limit if its partitions hold more than theirs.
+ * beside a refused partition; longer metadata may use a further quarter.
  */
 public final class GroupMemory {
     private static final Logger LOG = LoggerFactory.getLogger(GroupMemory.class);
@@ -23,21 +23,43 @@ public final class GroupMemory {
     private final long limitBytes;
     private final String rejectionFormat;
     private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicLong unloadedBytes = new AtomicLong();
     private final AtomicBoolean rejectionReported = new AtomicBoolean();
 
     /** One owner's share of the memory. Not thread-safe. */
     public final class Reservation {
         private long reservedBytes;
+        private long ownUnloadedBytes;
 
         public void setBytes(long byteCount) {
-            if (byteCount != reservedBytes && usedBytes.addAndGet(byteCount - reservedBytes) < limitBytes / 2) {
+            if (byteCount != reservedBytes
+                    && usedBytes.addAndGet(byteCount - reservedBytes) + unloadedBytes.get() < limitBytes / 2) {
                 rejectionReported.set(false);
             }
             reservedBytes = byteCount;
         }
 
+        public void addBytes(long byteCount) {
+            setBytes(reservedBytes + byteCount);
+        }
+
+        /** For a store. Until it {@code isComplete} again, its earlier size counts for admission. */
+        public void setLoadedBytes(long byteCount, boolean isComplete) {
+            long missingBytes = isComplete ? 0 : Math.max(reservedBytes + ownUnloadedBytes - byteCount, 0);
+            if (missingBytes != ownUnloadedBytes) {
+                unloadedBytes.addAndGet(missingBytes - ownUnloadedBytes);
+                ownUnloadedBytes = missingBytes;
+            }
+            setBytes(byteCount);
+        }
+
+        /** Returns whether the used memory exceeds the limit, and a release of this share would lower it. */
+        public boolean contributesToExcess() {
+            return reservedBytes > 0 && usedBytes.get() > limitBytes;
+        }
+
         public void releaseBytes() {
-            setBytes(0);
+            setLoadedBytes(0, /* isComplete= */ true);
         }
     }
 
@@ -50,7 +72,7 @@ public final class GroupMemory {
         return new GroupMemory(
                 limitBytes,
                 "Consumer groups use {} bytes of group.memory.bytes={}. New groups are refused above three"
-                        + " quarters of it, and new members and offsets above all of it");
+                        + " quarters of it, and new members, assigned partitions and offsets above all of it");
     }
 
     /** Transactional IDs count as groups, and their participants as members. */
@@ -73,18 +95,22 @@ public final class GroupMemory {
 
     /** New values of existing offsets may have longer metadata, for which they get a quarter above the limit. */
     public boolean admitUpdate(long growthBytes) {
-        return growthBytes <= 0 || usedBytes.get() + growthBytes - limitBytes <= limitBytes / 4;
+        return growthBytes <= 0 || getChargedBytes() + growthBytes - limitBytes <= limitBytes / 4;
     }
 
     /** New groups leave the last quarter to the existing ones. A request that adds nothing is always admitted. */
     public boolean admitGrowth(long growthBytes, boolean createsGroup) {
-        if (growthBytes <= 0 || usedBytes.get() + growthBytes <= (createsGroup ? limitBytes / 4 * 3 : limitBytes)) {
+        if (growthBytes <= 0 || getChargedBytes() + growthBytes <= (createsGroup ? limitBytes / 4 * 3 : limitBytes)) {
             return true;
         }
         CodeProbes.recordHit("groups.memory_exhausted");
         if (!rejectionReported.getAndSet(true)) {
-            LOG.warn(rejectionFormat, usedBytes.get(), limitBytes);
+            LOG.warn(rejectionFormat, getChargedBytes(), limitBytes);
         }
         return false;
+    }
+
+    private long getChargedBytes() {
+        return usedBytes.get() + unloadedBytes.get();
     }
 }

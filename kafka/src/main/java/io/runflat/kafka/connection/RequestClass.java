@@ -19,6 +19,9 @@ enum RequestClass {
     /** The response can be far larger than the request. The handler moves large results to a worker. */
     QUERY,
 
+    /** Like {@link #QUERY}, but it can be a leave or the report of a revocation, which counts after a close. */
+    CONSUMER_HEARTBEAT,
+
     /** Like {@link #QUERY}, but the handler always runs on a worker. */
     ADMIN;
 
@@ -46,7 +49,8 @@ enum RequestClass {
                     LIST_OFFSETS,
                     OFFSET_FOR_LEADER_EPOCH,
                     DELETE_RECORDS -> PROPORTIONAL;
-            case METADATA, OFFSET_FETCH, JOIN_GROUP, SYNC_GROUP, CONSUMER_GROUP_HEARTBEAT, DESCRIBE_CLUSTER -> QUERY;
+            case METADATA, OFFSET_FETCH, JOIN_GROUP, SYNC_GROUP, DESCRIBE_CLUSTER -> QUERY;
+            case CONSUMER_GROUP_HEARTBEAT -> CONSUMER_HEARTBEAT;
             default -> ADMIN;
         };
     }
@@ -71,7 +75,7 @@ enum RequestClass {
      * A connection has one incomplete request of these classes, so it sees the size of each response before the next.
      */
     boolean isExclusive() {
-        return this == QUERY || this == ADMIN;
+        return this == QUERY || this == CONSUMER_HEARTBEAT || this == ADMIN;
     }
 
     /**
@@ -83,11 +87,12 @@ enum RequestClass {
 
     /** Whether a request still counts after the client has closed the connection. */
     boolean hasEffectWithoutResponse() {
-        return this == PRODUCE || this == PROPORTIONAL;
+        return this == PRODUCE || this == PROPORTIONAL || this == CONSUMER_HEARTBEAT;
     }
 
     boolean runsOnWorker(boolean isLargeRequest) {
-        return this == ADMIN || (isLargeRequest && (this == QUERY || this == PROPORTIONAL));
+        return this == ADMIN
+                || (isLargeRequest && (this == QUERY || this == CONSUMER_HEARTBEAT || this == PROPORTIONAL));
     }
 
     Pool getHeapPool() {

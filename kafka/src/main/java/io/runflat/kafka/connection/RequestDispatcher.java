@@ -125,14 +125,13 @@ final class RequestDispatcher {
                 ? RequestClass.SASL
                 : RequestClass.classifyApi(RequestDecoder.getApiKey(frame));
         lastRequestClass = requestClass;
-        boolean blocked = responses.isBlocked(requestClass);
-        if (connection.isDraining() && (blocked || !requestClass.hasEffectWithoutResponse())) {
+        if (connection.isDraining() && !requestClass.hasEffectWithoutResponse()) {
             discardPendingFrame();
         } else if (connection.isDraining()
                 && requestClass == RequestClass.PRODUCE
                 && connection.getSession().getRemainingMuteNanos() > 0) {
             waitForQuotaAfterClose();
-        } else if (!blocked) {
+        } else if (connection.isDraining() || !responses.isBlocked(requestClass)) {
             if (pendingFrameIsLarge) {
                 decodeOnWorker(frame, requestClass);
             } else {

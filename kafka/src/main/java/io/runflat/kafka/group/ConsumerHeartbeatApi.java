@@ -35,9 +35,6 @@ import org.jspecify.annotations.Nullable;
 final class ConsumerHeartbeatApi implements ApiFamily {
     private static final int FIRST_VERSION_WITH_CLIENT_MEMBER_ID = 1;
 
-    /** Keeps a member's log entry below 4 MiB. */
-    private static final int MAX_TOPIC_COUNT = 10_000;
-
     private static final int MAX_TOPIC_NAME_LENGTH = 249;
 
     private final GroupCoordinators coordinators;
@@ -133,10 +130,10 @@ final class ConsumerHeartbeatApi implements ApiFamily {
             return "A join needs RebalanceTimeoutMs, and SubscribedTopicNames or SubscribedTopicRegex";
         }
         if (topicNames != null
-                && (topicNames.size() > MAX_TOPIC_COUNT
+                && (topicNames.size() > Subscription.MAX_TOPIC_COUNT
                         || topicNames.stream().anyMatch(name -> name.length() > MAX_TOPIC_NAME_LENGTH))) {
-            return "A member can subscribe to at most " + MAX_TOPIC_COUNT + " names of at most " + MAX_TOPIC_NAME_LENGTH
-                    + " characters";
+            return "A member can subscribe to at most " + Subscription.MAX_TOPIC_COUNT + " names of at most "
+                    + MAX_TOPIC_NAME_LENGTH + " characters";
         }
         return null;
     }

@@ -2,6 +2,7 @@ package io.runflat.server.node;
 
 import io.runflat.common.Checks;
 import io.runflat.groups.GroupCoordinators;
+import io.runflat.kafka.schedule.FairExecutor;
 import io.runflat.lifecycle.BrokerLifecycle;
 import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.lifecycle.MetadataListener;
@@ -92,7 +93,10 @@ public final class BrokerNode {
                 environment.transport(),
                 controllerChannel,
                 lifecycle.getClusterClock(),
-                environment.assignorLoop(),
+                new FairExecutor(
+                                List.of(environment.assignorLoop()),
+                                /* maxBusyPercent= */ 100,
+                                /* initialCostNanos= */ 0)::createFlow,
                 random);
         if (remoteStorage != null) {
             CatalogExporter exporter = new CatalogExporter(
