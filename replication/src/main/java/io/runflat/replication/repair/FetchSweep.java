@@ -44,6 +44,7 @@ final class FetchSweep {
         this.degradedQueue = degradedQueue;
         this.queue = degradedQueue;
         this.peers = peers;
+        peers.setPool(degradedQueue.connections);
         this.onSweepCopied = onSweepCopied;
     }
 
@@ -103,6 +104,9 @@ final class FetchSweep {
 
     private void submitFetch() {
         queue = isDegraded() ? degradedQueue : queueSource.get();
+        if (queue.isFull()) {
+            peers.releaseConnection();
+        }
         queue.submitStep(this::startFetch);
     }
 
@@ -137,7 +141,7 @@ final class FetchSweep {
 
     private void finishSweep() {
         running = false;
-        peers.closeConnection();
+        peers.releaseConnection();
         if (sweepBytes > 0) {
             onSweepCopied.accept(sweepBytes);
             sweepBytes = 0;

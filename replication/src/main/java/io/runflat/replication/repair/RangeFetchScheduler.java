@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Bounds the running fetches of one shard, and with them their memory. Each kind of fetch has its own queue, so none
+ * Bounds the running fetches of one shard, and with them their memory and sockets. Each kind of fetch has its own queue, so none
  * waits for a slower kind.
  */
 public final class RangeFetchScheduler {
@@ -28,7 +28,11 @@ public final class RangeFetchScheduler {
         private final Deque<Runnable> queuedSteps = new ArrayDeque<>();
         private int runningCount;
 
-        StepQueue(EventLoop loop, int maxRunningCount) {
+        /** Shared by the shard's queues. A fetch holds a connection only during its step. */
+        final RangeConnectionPool connections;
+
+        StepQueue(EventLoop loop, int maxRunningCount, RangeConnectionPool connections) {
+            this.connections = connections;
             this.loop = loop;
             this.maxRunningCount = maxRunningCount;
         }
@@ -37,6 +41,10 @@ public final class RangeFetchScheduler {
         void submitStep(Runnable step) {
             queuedSteps.add(step);
             startSteps();
+        }
+
+        boolean isFull() {
+            return runningCount >= maxRunningCount;
         }
 
         /** Counts a running step in {@code target} instead, even above its limit. */
@@ -73,12 +81,13 @@ public final class RangeFetchScheduler {
 
     public RangeFetchScheduler(EventLoop loop, Transport transport) {
         this.transport = transport;
-        this.repairs = new StepQueue(loop, MAX_RUNNING_REPAIRS);
-        this.backfills = new StepQueue(loop, MAX_RUNNING_BACKFILLS);
-        this.throttledBackfills = new StepQueue(loop, MAX_RUNNING_BACKFILLS);
-        this.readerFetches = new StepQueue(loop, MAX_RUNNING_READER_FETCHES);
-        this.logStartPolls = new StepQueue(loop, MAX_RUNNING_LOG_START_POLLS);
-        this.degradedFetches = new StepQueue(loop, MAX_RUNNING_DEGRADED_FETCHES);
+        RangeConnectionPool connections = new RangeConnectionPool(loop);
+        this.repairs = new StepQueue(loop, MAX_RUNNING_REPAIRS, connections);
+        this.backfills = new StepQueue(loop, MAX_RUNNING_BACKFILLS, connections);
+        this.throttledBackfills = new StepQueue(loop, MAX_RUNNING_BACKFILLS, connections);
+        this.readerFetches = new StepQueue(loop, MAX_RUNNING_READER_FETCHES, connections);
+        this.logStartPolls = new StepQueue(loop, MAX_RUNNING_LOG_START_POLLS, connections);
+        this.degradedFetches = new StepQueue(loop, MAX_RUNNING_DEGRADED_FETCHES, connections);
     }
 
     /** Has an entry for each incomplete replica that should backfill. */

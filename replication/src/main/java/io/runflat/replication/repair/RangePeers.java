@@ -42,12 +42,17 @@ final class RangePeers {
     private final long timeoutMs;
     private @Nullable RpcClient<RangeRequest, RangeResponse> client;
     private @Nullable BrokerInfo connectedPeer;
+    private @Nullable RangeConnectionPool pool;
     private boolean wasImpaired;
 
     RangePeers(ReplicaState replica, Transport transport, long timeoutMs) {
         this.timeoutMs = timeoutMs;
         this.replica = replica;
         this.transport = transport;
+    }
+
+    void setPool(RangeConnectionPool idleConnections) {
+        pool = idleConnections;
     }
 
     /**
@@ -142,12 +147,26 @@ final class RangePeers {
         RpcClient<RangeRequest, RangeResponse> connected = client;
         if (connected == null || !isConnectedTo(peer.id())) {
             closeConnection();
-            connected = connectToPeer(replica, peer, transport);
+            RpcClient<RangeRequest, RangeResponse> idle = pool == null ? null : pool.takeConnection(getService(peer));
+            connected = idle != null ? idle : connectToPeer(replica, peer, transport);
             client = connected;
             connectedPeer = peer;
             wasImpaired = isImpaired(peer.id());
         }
         connected.sendRequest(request, timeoutMs, handler);
+    }
+
+    /** Passes an idle connection to the pool, and closes any other. */
+    void releaseConnection() {
+        if (pool != null && client != null && connectedPeer != null && !client.hasOpenRequests()) {
+            pool.addConnection(getService(connectedPeer), client);
+            client = null;
+        }
+        closeConnection();
+    }
+
+    private RangeConnectionPool.Service getService(BrokerInfo peer) {
+        return new RangeConnectionPool.Service(peer.id(), peer.epoch(), replica.getId().getShardIndex(peer.shardCount()));
     }
 
     /** An open request gets an unavailable response. */

@@ -146,6 +146,11 @@ public final class SimulatedNetwork {
     }
 
     /** Returns false if the link is blocked or {@code destination} has no power. */
+    public int countConnections(Endpoint endpoint) {
+        SimulatedTransport transport = transports.get(endpoint);
+        return transport == null ? 0 : transport.getConnections().size();
+    }
+
     public boolean isReachable(Endpoint source, Endpoint destination) {
         SimulatedTransport transport = transports.get(destination);
         return (transport == null || transport.hasPower())
