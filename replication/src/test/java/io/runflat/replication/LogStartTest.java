@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients see a log start only once no replica can serve the records below it again. */
 class LogStartTest {
@@ -154,6 +156,29 @@ class LogStartTest {
         assertThat(first.getPartition().getCommittedLogStartOffset()).isZero();
         cluster.scheduler.runForMs(2_000);
         assertThat(first.getPartition().getCommittedLogStartOffset()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void leaderWhoseMarkerCannotCommitShowsItsLogStartThroughTheMetadata(boolean isInMetadata) {
+        if (isInMetadata) {
+            cluster.storeDeletedPrefix(new LogPosition(0, 2));
+            cluster.publishImage();
+        }
+        expireRecordsBelow(first, 2);
+        first.crash();
+        third.crash();
+        cluster.electLeader(2, List.of(2, 3), 2);
+        second.execute(() -> second.getPartition().recordLogStartWait());
+        cluster.scheduler.runForMs(500);
+        assertThat(cluster.deletedPrefixes.positions()).hasSize(isInMetadata ? 1 : 0);
+        assertThat(second.getPartition().getCommittedLogStartOffset()).isEqualTo(Partition.UNKNOWN_OFFSET);
+
+        second.execute(() -> second.getPartition().recordLogStartWait());
+        cluster.scheduler.runForMs(3_000);
+
+        assertThat(second.getPartition().isEpochMarkerCommitted()).isFalse();
+        assertThat(second.getPartition().getCommittedLogStartOffset()).isEqualTo(2);
     }
 
     @Test

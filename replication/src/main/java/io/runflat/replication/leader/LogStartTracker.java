@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class LogStartTracker {
     private static final long UNKNOWN_TIME = Long.MAX_VALUE;
 
+    /** A marker that commits sooner needs no entry in the metadata, of which each election would otherwise add one. */
+    private static final long MARKER_TIMEOUT_MS = 500;
+
     private static final class Change {
         final long startOffset;
         /** The log end at the time of the change. */
@@ -59,6 +62,8 @@ final class LogStartTracker {
     private final long minVisibleOffset;
 
     private final List<Change> changes = new ArrayList<>();
+    private final long startTimeMs;
+    private boolean isMarkerCommitted;
     private long trackedOffset;
     private long replicatedOffset;
     private long committedOffset;
@@ -72,6 +77,10 @@ final class LogStartTracker {
         this.minVisibleOffset = Math.max(initialOffset, replica.findDeletedEndOffset());
         this.trackedOffset = initialOffset;
         this.replicatedOffset = initialOffset;
+        this.startTimeMs = shard.getTimeMs();
+        if (initialOffset > 0) {
+            changes.add(new Change(initialOffset, FollowerMessages.BEFORE_MARKER));
+        }
     }
 
     long getCommittedOffset() {
@@ -94,7 +103,8 @@ final class LogStartTracker {
 
     /** Returns whether a change waits for a replica, rather than for the end of a read lease. */
     boolean isWaitingForReplicas() {
-        return changes.stream().anyMatch(change -> change.commitTimeMs == UNKNOWN_TIME);
+        return changes.stream().anyMatch(change -> change.commitTimeMs == UNKNOWN_TIME
+                && (!awaitsMarker(change) || shard.getTimeMs() - startTimeMs >= MARKER_TIMEOUT_MS));
     }
 
     /**
@@ -110,10 +120,12 @@ final class LogStartTracker {
 
     /** The initial log start precedes the marker on every stream, so it is replicated with the marker. */
     void onEpochMarkerCommitted() {
-        if (initialOffset > committedOffset) {
-            changes.add(new Change(initialOffset, FollowerMessages.BEFORE_MARKER));
-            commitChanges();
-        }
+        isMarkerCommitted = true;
+        commitChanges();
+    }
+
+    private boolean awaitsMarker(Change change) {
+        return change.endOffset == FollowerMessages.BEFORE_MARKER && !isMarkerCommitted;
     }
 
     void commitChanges() {
@@ -138,7 +150,7 @@ final class LogStartTracker {
     }
 
     private long computeCommitTimeMs(Change change) {
-        if (isReplicated(change)) {
+        if (!awaitsMarker(change) && isReplicated(change)) {
             replicatedOffset = Math.max(replicatedOffset, change.startOffset);
             long readEndTimeMs = replica.getStaleReaders().getReadEndTimeMs(change.startOffset);
             if (shard.getTimeMs() < readEndTimeMs) {
