@@ -10,4 +10,9 @@ public interface BatchSink {
      * needs them after the call either copies them or retains {@code source}.
      */
     void acceptBatches(ByteBuf source, int index, int length, long endOffset);
+
+    /** Returns who admits the reads that this sink causes. */
+    default ReadRequester getRequester() {
+        return ReadRequester.INTERNAL;
+    }
 }

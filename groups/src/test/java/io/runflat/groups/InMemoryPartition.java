@@ -7,6 +7,7 @@ import io.runflat.common.BatchSink;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
+import io.runflat.common.ReadRequester;
 import io.runflat.common.RecordBatches;
 import io.runflat.replication.AbortLookup;
 import io.runflat.replication.AppendTimes;
@@ -149,7 +150,7 @@ public abstract class InMemoryPartition implements Partition {
     }
 
     @Override
-    public AbortLookup lookUpAborts(long offset) {
+    public AbortLookup lookUpAborts(long offset, ReadRequester requester) {
         return AbortLookup.createWithoutScan(getTransactionHistory(), offset);
     }
 

@@ -23,6 +23,7 @@ import io.runflat.replication.RetryOrder;
 import io.runflat.replication.Shard;
 import io.runflat.replication.TransactionalClient;
 import io.runflat.storage.EpochHistory;
+import io.runflat.storage.ReadStatus;
 import io.runflat.storage.TimestampQuery;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +57,10 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     TransactionalClient lastTransactionalClient;
     String followerReadRack;
 
+    /** Null if all batches are in memory. */
+    FakeColdSource coldSource;
+
+    Runnable readListener = () -> {};
     boolean isEvicted;
     boolean renewsLease = true;
     /** Null while it equals the log start. */
@@ -111,6 +116,18 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
             acknowledgments.clear();
             List.copyOf(listeners).forEach(Runnable::run);
         });
+    }
+
+    @Override
+    public ReadStatus read(long offset, int maxBytes, boolean allowOversizedBatch, BatchSink sink) {
+        readListener.run();
+        if (coldSource == null) {
+            return super.read(offset, maxBytes, allowOversizedBatch, sink);
+        }
+        int batchBytes = batches.get((int) offset).readableBytes();
+        return coldSource.tryRead(this, loop, offset, batchBytes, sink.getRequester())
+                ? super.read(offset, Math.min(maxBytes, batchBytes), allowOversizedBatch, sink)
+                : ReadStatus.PENDING;
     }
 
     @Override

@@ -14,12 +14,15 @@ import io.runflat.storage.ReadStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fetches over offsets that compaction has removed. */
@@ -50,7 +53,7 @@ class FetchGapTest {
     @Test
     void sessionContinuesAfterGapsThatPrecedeASlowDiskRead() {
         startSlowReadAfterGaps(1);
-        assertThat(receiveEndOffsets()).isEmpty();
+        assertThat(receiveEndOffsets()).containsExactly(3L);
 
         replaceGapsWithRecords();
         assertThat(fetchEndOffsets(0)).containsExactly(4L);
@@ -63,6 +66,29 @@ class FetchGapTest {
         startSlowReadAfterGaps(UNCACHED_PARTITION_COUNT);
 
         assertThat(receiveEndOffsets()).containsExactly(3L);
+    }
+
+    /** librdkafka doubles its fetch size after an empty batch, and KafkaJS ignores it. */
+    @ParameterizedTest
+    @CsvSource({"librdkafka, 0, 16, true", "other, 1, 11, true", "other, 0, 11, false", "other, 1, 10, false"})
+    void clientThatFiltersControlBatchesAdvancesByOne(
+            String softwareName, byte isolationLevel, int version, boolean expectsControlBatch) {
+        client.callApi(
+                new ApiVersionsRequestData().setClientSoftwareName(softwareName).setClientSoftwareVersion("1"),
+                3,
+                ApiVersionsResponseData.class);
+        addGaps(3);
+        var request = createFetch(topic, createPosition(0, 0)).setIsolationLevel(isolationLevel);
+
+        var result = listPartitions(client.callApi(request, version, FetchResponseData.class));
+
+        assertThat(((MemoryRecords) result.getFirst().records()).batches())
+                .singleElement()
+                .satisfies(batch -> {
+                    batch.ensureValid();
+                    assertThat(batch.nextOffset()).isEqualTo(3);
+                    assertThat(batch.isControlBatch()).isEqualTo(expectsControlBatch);
+                });
     }
 
     private void startSlowReadAfterGaps(int partitionCount) {

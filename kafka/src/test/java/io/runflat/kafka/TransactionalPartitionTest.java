@@ -133,7 +133,8 @@ class TransactionalPartitionTest extends ProduceFixture {
         }
         addControlBatch(FIRST_ID, false);
 
-        assertThat(listOffsets(fetchRecords(0, IsolationLevel.READ_COMMITTED))).isEmpty();
+        // A control batch moves the client's own position, so the progress does not depend on the session.
+        assertThat(listOffsets(fetchRecords(0, IsolationLevel.READ_COMMITTED))).containsExactly(10L);
         assertThat(listOffsets(fetchRecords(0, IsolationLevel.READ_COMMITTED))).containsExactly(15L);
         assertThat(listOffsets(fetchRecords(0, IsolationLevel.READ_UNCOMMITTED)))
                 .startsWith(0L);

@@ -32,7 +32,7 @@ public record AbortLookup(
     }
 
     public static AbortLookup createFromScan(ReadStatus status, AbortedBatches index, SummaryScan scan) {
-        return new AbortLookup(status, scan.getRange().endOffset(), index, scan);
+        return new AbortLookup(status, scan.getDecidedOffset(), index, scan);
     }
 
     /** Returns whether the batch at {@code batchIndex} has aborted records. */

@@ -27,7 +27,10 @@ public interface PartitionStatus {
      */
     PartitionError checkLeader(int leaderEpoch);
 
-    /** Returns whether an imminent election may make this replica the leader, so that a request should wait briefly. */
+    /**
+     * Returns whether an imminent election may make this replica the leader, so that a request should wait. That ends
+     * within about a second, also if the election does not.
+     */
     boolean isLeadershipExpected();
 
     /**

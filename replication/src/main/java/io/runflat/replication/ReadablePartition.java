@@ -1,6 +1,7 @@
 package io.runflat.replication;
 
 import io.runflat.common.BatchSink;
+import io.runflat.common.ReadRequester;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.ProducerSummary;
@@ -24,7 +25,7 @@ public interface ReadablePartition extends PartitionStatus {
      * Valid until the end of the current task. {@code offset} is one that {@link #read} accepts, and the lookup's
      * status means the same as that of a read.
      */
-    AbortLookup lookUpAborts(long offset);
+    AbortLookup lookUpAborts(long offset, ReadRequester requester);
 
     /**
      * Returns the offset, at most the high watermark, below which every transaction has a committed outcome. Clients

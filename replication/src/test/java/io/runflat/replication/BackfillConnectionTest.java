@@ -32,7 +32,8 @@ class BackfillConnectionTest {
         third.start();
         cluster.sendImage();
         cluster.waitUntil(() -> third.getPartition(PARTITION_COUNT - 1) != null);
-        assertThat(third.getPartition(PARTITION_COUNT - 1).countMissingOffsets()).isPositive();
+        assertThat(third.getPartition(PARTITION_COUNT - 1).countMissingOffsets())
+                .isPositive();
 
         AtomicInteger maxCount = new AtomicInteger();
         cluster.waitUntil(() -> {

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.ControlBatches;
+import io.runflat.common.ReadRequester;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.TransactionalProducerIds;
 import io.runflat.metadata.TopicConfig;
@@ -145,10 +146,9 @@ class TransactionLogTest {
         long offset = offsets.get(2);
         assertThat(isAborted(first, offset)).isFalse();
 
-        cluster.waitUntil(() -> first.getPartition().lookUpAborts(offset).status() == ReadStatus.OK);
-        assertThat(first.getPartition().lookUpAborts(offset).scan().isAborted(PRODUCER_ID, offset))
-                .isTrue();
-        assertThat(first.getPartition().lookUpAborts(0).endOffset()).isLessThanOrEqualTo(offsets.get(1));
+        cluster.waitUntil(() -> lookUpAborts(offset).status() == ReadStatus.OK);
+        assertThat(lookUpAborts(offset).scan().isAborted(PRODUCER_ID, offset)).isTrue();
+        assertThat(lookUpAborts(0).endOffset()).isLessThanOrEqualTo(offsets.get(1));
 
         enableCompaction(2_000);
         cluster.scheduler.runForMs(60_000);
@@ -177,10 +177,42 @@ class TransactionLogTest {
         }
 
         cluster.waitUntil(() -> {
-            offsets.removeIf(offset -> first.getPartition().lookUpAborts(offset).status() == ReadStatus.OK);
+            offsets.removeIf(offset -> lookUpAborts(offset).status() == ReadStatus.OK);
             return offsets.isEmpty();
         });
         assertThat(CodeProbes.getCounts()).containsKey("replication.summary_scan_delayed");
+    }
+
+    @Test
+    void lostRangeInASummaryHidesOnlyTheTransactionsThatItLeavesUndecided() throws IOException {
+        List<Long> offsets = new ArrayList<>();
+        while (offsets.size() < 40) {
+            offsets.add(appendRecord(NEW_VALUE));
+            endTransaction(/* isCommit= */ offsets.size() % 4 == 0);
+        }
+        ((TransactionTable) first.getLog().getTransactionHistory()).summarizeAborts(30, 30, _ -> true);
+        commitFillers(1_500);
+        second.crash();
+        third.crash();
+        RepairTest.corruptSegment(first, 15_000);
+        cluster.waitUntil(() -> first.getLog().getDamage().findCorruptRange(0) != null);
+        OffsetRange lost = first.getLog().getDamage().findCorruptRange(0);
+        assertThat(first.getLog().getDamage().markLost(lost)).isTrue();
+        assertThat(lost.startOffset()).isBetween(offsets.get(5), offsets.get(35));
+
+        for (int index = 1; offsets.get(index) < lost.endOffset(); index++) {
+            long offset = offsets.get(index);
+            cluster.waitUntil(() -> lookUpAborts(offset).status() != ReadStatus.PENDING);
+            AbortLookup lookup = lookUpAborts(offset);
+            long controlOffset = offset + 2;
+            if (controlOffset < lost.startOffset()) {
+                assertThat(lookup.status()).isEqualTo(ReadStatus.OK);
+                assertThat(lookup.endOffset()).isBetween(offset + 1, lost.startOffset());
+                assertThat(lookup.scan().isAborted(PRODUCER_ID, offset)).isEqualTo(index % 4 != 3);
+            } else {
+                assertThat(lookup.status()).isEqualTo(ReadStatus.LOST);
+            }
+        }
     }
 
     @Test
@@ -228,6 +260,10 @@ class TransactionLogTest {
         assertThat(second.getLog().getTransactionHistory().listOpenTransactions())
                 .extracting(TransactionalProducer::firstOffset)
                 .containsExactly(offset);
+    }
+
+    private AbortLookup lookUpAborts(long offset) {
+        return first.getPartition().lookUpAborts(offset, ReadRequester.INTERNAL);
     }
 
     private void enableCompaction(long deleteRetentionMs) {

@@ -109,8 +109,7 @@ final class ConnectionFetcher {
         long quotaBytes = connection.getSession().admitFetch(request.getClientId());
         data.setMaxBytes((int) Math.min(data.maxBytes(), quotaBytes));
         boolean isThrottled = quotaBytes == 0;
-        FetchResponseBuilder response =
-                new FetchResponseBuilder(request, brokerId, shards, sessionId, incremental, cached);
+        FetchResponseBuilder response = new FetchResponseBuilder(request, brokerId, shards, sessionId, incremental);
         startOperation(new FetchOperation(data, current, response, connection, responseMemory, isThrottled), data);
     }
 

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Shards read in parallel, with equal shares of the byte limit. Where that limit matters, they take turns instead,
  * so that it is exact and fair.
+ *
+ * <p>Every partition with data advances within a bounded number of requests: each shard serves its partitions in the
+ * order in which they began to wait, the shards rotate, and a request waits for its cold reads as long as
+ * {@link ReadWaitPolicy} says.
  */
 final class FetchOperation {
     /** Limits how long one response occupies an event loop. */
@@ -29,6 +33,12 @@ final class FetchOperation {
 
     /** With smaller shares of the byte limit, shards take turns. */
     private static final int MIN_SHARE_BYTES = 64 * 1024;
+
+    /** Cold reads leave this fraction of the byte limit to records in memory. */
+    private static final int LIVE_SHARE_DIVISOR = 16;
+
+    /** A response of this size with deferred reads is part of a replay. */
+    private static final int MIN_BACKLOG_BYTES = 256 * 1024;
 
     /** After this long, a response goes out with an unknown high watermark for its unconfirmed partitions. */
     private static final long CONFIRMATION_TIMEOUT_MS = 1_000;
@@ -51,6 +61,8 @@ final class FetchOperation {
     private final ResultVerifier verifier;
     private final int minBytes;
     private final Clock clock;
+    private final long arrivalMs;
+    private final long readWaitMs;
 
     /** By shard index. Null for a shard that this request has not needed. */
     private final @Nullable ShardFetch[] shardFetches;
@@ -72,6 +84,13 @@ final class FetchOperation {
     private boolean hasUnverifiedResult;
     private boolean hasActiveUnconfirmedResult;
 
+    // The sums of the shards' ColdReadAdmissions.
+    private int reservedBytes;
+    private long readDeadlineMs = ColdReadAdmission.NO_DEADLINE;
+    private boolean hasWaitingRead;
+    private boolean hasDeferredRead;
+
+    private long timerDeadlineMs = ColdReadAdmission.NO_DEADLINE;
     private boolean takesTurns;
 
     /** Whether the last round divided the byte limit, so that a limited shard does not imply a full response. */
@@ -100,6 +119,8 @@ final class FetchOperation {
         this.memory = memory;
         this.clock = connection.getShard().getLoop().getClock();
         this.verifier = new ResultVerifier(session.getRackRouter().getClientRack(), clock.getMonotonicNanos());
+        this.arrivalMs = clock.getMonotonicMs();
+        this.readWaitMs = session.getWaitPolicy().selectWaitMs(arrivalMs);
         this.shardFetches = new ShardFetch[readers.size()];
         this.targetIndexes = new int[readers.size()];
         this.maxBytes = isThrottled ? 0 : Math.clamp(data.maxBytes(), 0, MAX_RESPONSE_BYTES);
@@ -162,12 +183,17 @@ final class FetchOperation {
             finishPass(currentIndex);
             return;
         }
-        int shareBytes = Math.max(maxBytes - sizeBytes, 0) / targetCount;
+        int shareBytes = Math.max(maxBytes - sizeBytes - reservedBytes, 0) / targetCount;
         boolean allowsOversize = targetCount == 1 && sizeBytes == 0 && !isThrottled;
         sharesLimit = targetCount > 1;
         for (int index = 0; index < targetCount; index++) {
-            getShardFetch(targetIndexes[index])
-                    .prepareRead(shareBytes, sizeBytes > 0, allowsOversize, CONFIRMATION_TIMEOUT_MS);
+            ShardFetch shardFetch = getShardFetch(targetIndexes[index]);
+            int ownReservedBytes = shardFetch.getAdmission().getReservedBytes();
+            shardFetch
+                    .getAdmission()
+                    .startPass(maxBytes / LIVE_SHARE_DIVISOR / targetCount, reservedBytes > ownReservedBytes);
+            shardFetch.prepareRead(
+                    shareBytes + ownReservedBytes, sizeBytes > 0, allowsOversize, CONFIRMATION_TIMEOUT_MS);
         }
         startRound(currentIndex);
     }
@@ -185,6 +211,7 @@ final class FetchOperation {
             shardFetch = new ShardFetch(
                     readers.get(shardIndex),
                     new RecordBuffer(connection.getChannel().alloc(), memory),
+                    new ColdReadAdmission(readers.get(shardIndex).getColdReads(), clock, arrivalMs, readWaitMs),
                     session.getRackRouter(),
                     verifier,
                     memory,
@@ -240,6 +267,10 @@ final class FetchOperation {
         sizeBytes = 0;
         hasUnverifiedResult = false;
         hasActiveUnconfirmedResult = false;
+        reservedBytes = 0;
+        readDeadlineMs = ColdReadAdmission.NO_DEADLINE;
+        hasWaitingRead = false;
+        hasDeferredRead = false;
         for (ShardFetch shardFetch : shardFetches) {
             if (shardFetch != null) {
                 sizeBytes += shardFetch.getBuffer().getSizeBytes();
@@ -248,17 +279,24 @@ final class FetchOperation {
                 diskReadPending |= shardFetch.isDiskReadPending();
                 hasUnverifiedResult |= shardFetch.needsVerification();
                 hasActiveUnconfirmedResult |= shardFetch.hasActiveUnconfirmedResult();
+                ColdReadAdmission admission = shardFetch.getAdmission();
+                reservedBytes += admission.getReservedBytes();
+                readDeadlineMs = Math.max(readDeadlineMs, admission.getDeadlineMs());
+                hasWaitingRead |= admission.hasWaitingRead();
+                hasDeferredRead |= admission.hasDeferredRead();
             }
         }
     }
 
     private void finishPass(int currentIndex) {
-        if (limited && sharesLimit && sizeBytes < minBytes) {
+        boolean needsWholeLimit =
+                ((limited || hasDeferredRead) && sizeBytes < minBytes) || (hasDeferredRead && readWaitMs > 0);
+        if (sharesLimit && needsWholeLimit) {
             // A batch may fit the whole limit, or be the oversized one.
             takesTurns = true;
             sharesLimit = false;
             startPass(currentIndex, currentIndex);
-        } else if (!isComplete(timeout)) {
+        } else if (awaitReads(currentIndex) || !isComplete(timeout)) {
             for (ShardFetch shardFetch : shardFetches) {
                 if (shardFetch != null) {
                     shardFetch.markRecordsOld();
@@ -273,6 +311,20 @@ final class FetchOperation {
         } else {
             sendResponse();
         }
+    }
+
+    /** Returns whether the request must wait for cold reads. If so, an event resumes it at their deadline. */
+    private boolean awaitReads(int currentIndex) {
+        if (readDeadlineMs == ColdReadAdmission.NO_DEADLINE || session.isClosed()) {
+            return false;
+        }
+        long remainingMs = readDeadlineMs - clock.getMonotonicMs();
+        if (remainingMs > 0 && timerDeadlineMs != readDeadlineMs) {
+            timerDeadlineMs = readDeadlineMs;
+            ShardReader reader = readers.get(currentIndex);
+            reader.getShard().getLoop().scheduleMs(remainingMs, reader::wakeOperation);
+        }
+        return remainingMs > 0;
     }
 
     private void startVerification(int currentIndex) {
@@ -318,20 +370,26 @@ final class FetchOperation {
     }
 
     private void sendResponse() {
-        session.recordResponse(limited);
-        connection.getFlowOwner().setBacklog(limited);
+        session.recordResponse(limited || hasDeferredRead);
+        connection.getFlowOwner().setBacklog(limited || (hasDeferredRead && sizeBytes >= MIN_BACKLOG_BYTES));
+        boolean hasLiveRecords = false;
+        boolean hasRepeatedRead = false;
         List<RecordBuffer> buffers = new ArrayList<>(2);
         for (ShardFetch shardFetch : shardFetches) {
             if (shardFetch != null) {
                 session.getVisitedPartitions().addAll(shardFetch.getResults());
                 buffers.add(shardFetch.getBuffer());
+                hasLiveRecords |= shardFetch.hasLiveRecords();
+                hasRepeatedRead |= shardFetch.getAdmission().hasRepeatedRead();
             }
         }
-        response.sendResponse(session, buffers, sizeBytes > 0);
+        long nowMs = clock.getMonotonicMs();
+        session.getWaitPolicy().recordResponse(nowMs, hasLiveRecords, hasRepeatedRead, nowMs - arrivalMs);
+        response.sendResponse(session, buffers);
     }
 
     private boolean isComplete(Timeout reached) {
-        if (failed || limited || sizeBytes >= minBytes) {
+        if (failed || limited || sizeBytes >= minBytes || (sizeBytes > 0 && hasDeferredRead && !hasWaitingRead)) {
             return true;
         }
         return switch (reached) {

@@ -3,6 +3,7 @@ package io.runflat.kafka.fetch;
 import io.runflat.common.PartitionId;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.connection.InFlightRequest;
+import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.protocol.LeaderHint;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.security.AclOperation;
@@ -15,26 +16,19 @@ import org.jspecify.annotations.Nullable;
 /** Builds one response. A full response lists every partition, and an incremental one those that changed. */
 final class FetchResponseBuilder {
     private static final int MIN_STORAGE_ERROR_VERSION = 6;
+    private static final int MIN_CONTROL_FILTER_VERSION = 11;
 
     private final InFlightRequest context;
     private final int brokerId;
     private final Shards shards;
     private final boolean incremental;
-    private final boolean isSessionCached;
     private final int sessionId;
 
-    FetchResponseBuilder(
-            InFlightRequest context,
-            int brokerId,
-            Shards shards,
-            int sessionId,
-            boolean incremental,
-            boolean isSessionCached) {
+    FetchResponseBuilder(InFlightRequest context, int brokerId, Shards shards, int sessionId, boolean incremental) {
         this.context = context;
         this.brokerId = brokerId;
         this.shards = shards;
         this.incremental = incremental;
-        this.isSessionCached = isSessionCached;
         this.sessionId = sessionId;
     }
 
@@ -43,12 +37,10 @@ final class FetchResponseBuilder {
     }
 
     /** Returns the session to the connection's loop, so the caller must not use it afterwards. */
-    void sendResponse(FetchSession session, List<RecordBuffer> buffers, boolean hasRecords) {
+    void sendResponse(FetchSession session, List<RecordBuffer> buffers) {
         Collection<FetchSessionPartition> partitions =
                 incremental ? session.getVisitedPartitions() : session.getPartitions();
-        // Without a cached session, only the client's fetch offset can retain the progress over gaps.
-        boolean reportsGaps = !isSessionCached && !hasRecords;
-        Runnable step = new Encoding(this, partitions, session, reportsGaps, buffers);
+        Runnable step = new Encoding(this, partitions, session, buffers);
         if (partitions.size() > FetchOperation.MAX_INLINE_PARTITION_COUNT) {
             context.runOnWorker(step);
         } else {
@@ -56,13 +48,15 @@ final class FetchResponseBuilder {
         }
     }
 
-    private void encodeResponse(
-            Collection<FetchSessionPartition> partitions, FetchSession session, boolean reportsGaps) {
+    private void encodeResponse(Collection<FetchSessionPartition> partitions, FetchSession session) {
+        // Older clients, and some that do not use read_committed, deliver a control batch as a record.
+        boolean filtersControlBatches = context.getClientSoftware() == ClientSoftware.LIBRDKAFKA
+                || (session.readsCommitted() && context.getVersion() >= MIN_CONTROL_FILTER_VERSION);
         Permissions permissions = context.getPermissions();
         boolean permissionsChanged = !session.wasCheckedAgainst(permissions);
         FetchResponse response = new FetchResponse(context.getVersion(), sessionId);
         for (FetchSessionPartition partition : partitions) {
-            FetchResult result = partition.takeResult(!incremental, reportsGaps);
+            FetchResult result = partition.takeResult(!incremental, filtersControlBatches);
             if (result != null) {
                 if (permissionsChanged && !isReadable(partition.getTopic(), permissions)) {
                     // Access was revoked during the wait, so the records may be newer than the revocation.
@@ -135,13 +129,12 @@ final class FetchResponseBuilder {
             FetchResponseBuilder builder,
             Collection<FetchSessionPartition> partitions,
             FetchSession session,
-            boolean reportsGaps,
             List<RecordBuffer> buffers)
             implements Runnable {
         @Override
         public void run() {
             try {
-                builder.encodeResponse(partitions, session, reportsGaps);
+                builder.encodeResponse(partitions, session);
             } finally {
                 buffers.forEach(RecordBuffer::releaseBuffers);
             }

@@ -47,6 +47,7 @@ final class FetchSession {
     private final RackRouter rackRouter;
     private final Map<Key, FetchSessionPartition> partitions = new LinkedHashMap<>();
     private final OperationParking parking = new OperationParking();
+    private final ReadWaitPolicy waitPolicy = new ReadWaitPolicy();
 
     private volatile boolean closed;
 
@@ -74,7 +75,8 @@ final class FetchSession {
                         shard,
                         workers.createShardFlow(shard.getIndex()),
                         workers.createBackgroundFlow(shard.getIndex()),
-                        parking))
+                        parking,
+                        new ColdReads(memory)))
                 .toList();
     }
 
@@ -92,6 +94,10 @@ final class FetchSession {
 
     List<FetchSessionPartition> getVisitedPartitions() {
         return visitedPartitions;
+    }
+
+    ReadWaitPolicy getWaitPolicy() {
+        return waitPolicy;
     }
 
     OperationParking getParking() {
@@ -118,6 +124,10 @@ final class FetchSession {
 
     boolean wasCheckedAgainst(Permissions permissions) {
         return permissions.getVersion().equals(permissionsVersion);
+    }
+
+    boolean readsCommitted() {
+        return readsCommitted;
     }
 
     int getFirstShardIndex() {

@@ -46,7 +46,8 @@ final class FetchSessionPartition {
     private long readOffset;
 
     /**
-     * The last of the gaps that start at the fetch offset. It outlasts a request while the client repeats that offset.
+     * The last of the gaps that start at the fetch offset. It outlasts a request for a client that ignores empty
+     * batches and repeats that offset.
      */
     private @Nullable Gap leadingGap;
 
@@ -173,6 +174,11 @@ final class FetchSessionPartition {
         return records == null ? 0 : records.getSizeBytes();
     }
 
+    /** Returns what the partition's byte limit still admits. */
+    int getRemainingBytes() {
+        return Math.max(position.partitionMaxBytes(), 0) - getRecordBytes();
+    }
+
     /** Returns whether the result has records, or has skipped gaps. */
     boolean hasRecords() {
         return result != null && readOffset > position.fetchOffset();
@@ -289,37 +295,41 @@ final class FetchSessionPartition {
     /**
      * Ends the request for this partition. Returns null if nothing changed and {@code required} is false.
      *
-     * <p>librdkafka doubles its fetch size for each result that has only batches without records, and fails at 1 GiB.
-     * So a gap batch is sent only if no record follows it, or with {@code reportsGap}. Otherwise {@link #skipKnownGaps}
-     * continues the read.
+     * <p>A result that has passed only gaps gets one batch that moves the client's own position behind them. A
+     * partition that waits for its data reports no new offsets: after an empty result, the Java client 3 removes it
+     * from the session, and so from its position in the queue.
+     *
+     * @param usesControlBatch whether that batch is a control batch also for offsets that compaction has removed
      */
     @Nullable
-    FetchResult takeResult(boolean required, boolean reportsGap) {
+    FetchResult takeResult(boolean required, boolean usesControlBatch) {
         FetchResult data = null;
         boolean hasOnlyGaps = records == null && hasRecords() && !hasFailed();
-        if (leadingGap != null && hasOnlyGaps && (reportsGap || hasReachedEnd())) {
-            records = createGapRecords(leadingGap);
+        if (leadingGap != null && hasOnlyGaps) {
+            records = createGapRecords(leadingGap, usesControlBatch);
         }
-        if (required || offsetsUnreported || records != null || hasFailed()) {
+        boolean waitsForData = result != null && readOffset < getReportedEndOffset();
+        if (required || (offsetsUnreported && !waitsForData) || records != null || hasFailed()) {
+            offsetsUnreported = false;
             data = result == null ? new FetchResult(position.partition()) : result;
             data.highWatermark = highWatermark;
             data.lastStableOffset = lastStableOffset;
             data.logStartOffset = logStartOffset;
             data.records = records;
         }
-        offsetsUnreported = false;
         result = null;
         records = null;
         return data;
     }
 
     /**
-     * Aborted batches often end at the last stable offset. A control batch at their last offset advances a client
-     * without raising librdkafka's fetch size, and ends nothing, because no response lists aborted transactions.
+     * librdkafka doubles its fetch size for each result that has only empty batches, and fails at 1 GiB. KafkaJS
+     * ignores them. A control batch at the gap's last offset advances both, and ends nothing, because no response lists
+     * aborted transactions.
      */
-    private static BufferedRecords createGapRecords(Gap gap) {
+    private static BufferedRecords createGapRecords(Gap gap, boolean usesControlBatch) {
         ByteBuf batch = Unpooled.buffer(ControlBatches.SIZE);
-        if (gap.producerId() == RecordBatches.NO_PRODUCER_ID) {
+        if (gap.producerId() == RecordBatches.NO_PRODUCER_ID && !usesControlBatch) {
             RecordBatches.writeEmptyBatch(
                     batch, gap.batchEpoch(), gap.baseOffset(), Math.toIntExact(gap.endOffset() - gap.baseOffset()));
         } else {

@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.BatchSink;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
+import io.runflat.common.ReadRequester;
 import io.runflat.common.RecordBatches;
+import io.runflat.kafka.memory.ClientMemoryBudget;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.AbortLookup;
@@ -25,17 +27,21 @@ final class PartitionReader implements BatchSink {
         COMPLETE,
         /** More is available than the byte limits admit. */
         LIMITED,
-        /** A disk read is in progress. */
+        /** The replica's listener runs when it has the next batch. */
         PENDING,
+        /** Like {@link #PENDING}, but {@link ColdReadAdmission} has admitted the read, or must be asked again. */
+        COLD,
         /** The client must act on an error, a divergence, a preferred replica or a position above the log end. */
         FAILED
     }
 
-    /** Bounds the time that one request spends on a shard's aborted batches, which no byte limit counts. */
+    /** Bounds the aborted batches of one read, which no byte limit counts. */
     private static final int MAX_SKIPPED_BYTES = 1 << 20;
 
     private final RecordBuffer buffer;
     private final RackRouter rackRouter;
+    private final ColdReadAdmission admission;
+    private final ClientMemoryBudget memory;
     private @Nullable FetchSessionPartition target;
     private int targetEpoch;
 
@@ -43,16 +49,30 @@ final class PartitionReader implements BatchSink {
     private @Nullable AbortLookup aborts;
 
     /**
-     * Where the target's read ends. It is lowered to the end of {@link #aborts}, and once {@link #MAX_SKIPPED_BYTES}
-     * are skipped.
+     * Where the target's read ends. It is lowered to the end of {@link #aborts}, and once {@link #skippedBytes} reaches
+     * {@link #skipLimitBytes}.
      */
     private long limitOffset;
 
-    private long skippedBytes;
+    private int skippedBytes;
+    private int skipLimitBytes;
 
-    PartitionReader(RecordBuffer buffer, RackRouter rackRouter) {
+    PartitionReader(
+            RecordBuffer buffer, RackRouter rackRouter, ColdReadAdmission admission, ClientMemoryBudget memory) {
+        this.admission = admission;
+        this.memory = memory;
         this.rackRouter = rackRouter;
         this.buffer = buffer;
+    }
+
+    /** Returns the size of the aborted batches that this request has passed. */
+    int getSkippedBytes() {
+        return skippedBytes;
+    }
+
+    @Override
+    public ReadRequester getRequester() {
+        return admission;
     }
 
     /**
@@ -143,7 +163,7 @@ final class PartitionReader implements BatchSink {
                 runIndex = next + RecordBatches.getSize(source, next);
                 if (!RecordBatches.isGap(source, next)) {
                     skippedBytes += runIndex - next;
-                    limitOffset = skippedBytes < MAX_SKIPPED_BYTES ? limitOffset : partition.getReadOffset();
+                    limitOffset = skippedBytes < skipLimitBytes ? limitOffset : partition.getReadOffset();
                 }
             }
         }
@@ -194,25 +214,32 @@ final class PartitionReader implements BatchSink {
         target = partition;
         targetEpoch = replica.getInfo().leaderEpoch();
         partition.skipKnownGaps(targetEpoch);
-        int partitionLimitBytes = Math.max(partition.getPosition().partitionMaxBytes(), 0);
+        skipLimitBytes = Math.min(skippedBytes + MAX_SKIPPED_BYTES, FetchOperation.MAX_RESPONSE_BYTES);
         long endOffset = partition.getReadLimit(replica);
         limitOffset = endOffset;
         while (partition.getReadOffset() < limitOffset) {
             int bufferBytes = buffer.getSizeBytes();
-            int maxBytes = Math.min(limitBytes - bufferBytes, partitionLimitBytes - partition.getRecordBytes());
-            boolean allowsOversizedBatch = allowsOversize && bufferBytes == 0;
+            int maxBytes =
+                    Math.min(limitBytes - bufferBytes - admission.getReservedBytes(), partition.getRemainingBytes());
+            boolean isResponseEmpty = allowsOversize && bufferBytes == 0;
+            boolean allowsOversizedBatch =
+                    isResponseEmpty || (admission.mayExceedLimits(partition) && !memory.hasReachedMultiple(2));
             if (maxBytes < RecordBatches.HEADER_SIZE && !allowsOversizedBatch) {
                 return Result.LIMITED;
             }
             long offset = partition.getReadOffset();
-            aborts = partition.readsCommitted() ? replica.lookUpAborts(offset) : null;
+            admission.startRead(
+                    partition, limitBytes - bufferBytes - skippedBytes, isResponseEmpty && skippedBytes == 0);
+            admission.setScan(true);
+            aborts = partition.readsCommitted() ? replica.lookUpAborts(offset, admission) : null;
+            admission.setScan(false);
             ReadStatus status = aborts == null ? ReadStatus.OK : aborts.status();
             if (status == ReadStatus.OK) {
                 limitOffset = aborts == null ? limitOffset : Math.min(limitOffset, aborts.endOffset());
                 status = replica.read(offset, Math.max(maxBytes, 0), allowsOversizedBatch, this);
             }
             if (status == ReadStatus.PENDING) {
-                return Result.PENDING;
+                return classifyPendingRead(partition);
             }
             if (status != ReadStatus.OK && replica.checkLeader(ReadablePartition.ANY_EPOCH) != PartitionError.NONE) {
                 return failPartition(partition, Errors.NOT_LEADER_OR_FOLLOWER);
@@ -226,8 +253,17 @@ final class PartitionReader implements BatchSink {
             if (partition.getReadOffset() == offset) {
                 return Result.LIMITED;
             }
+            admission.cancelReads(partition);
         }
         return limitOffset < endOffset ? Result.LIMITED : Result.COMPLETE;
+    }
+
+    private Result classifyPendingRead(FetchSessionPartition partition) {
+        if (!admission.wasAsked()) {
+            return Result.PENDING;
+        }
+        admission.recordPendingRead();
+        return admission.findDeferringSource() != null && partition.hasRecords() ? Result.LIMITED : Result.COLD;
     }
 
     private static Result failPartition(FetchSessionPartition partition, Errors error) {

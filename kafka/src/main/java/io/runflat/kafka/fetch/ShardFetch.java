@@ -11,8 +11,18 @@ import java.util.List;
  * {@link FetchOperation} between visits.
  */
 final class ShardFetch {
+    /** What a read does to a partition's position in its shard's queue. */
+    enum QueueAction {
+        REMOVE,
+        /** It has data, of which it got nothing. */
+        KEEP,
+        /** It got something, and waits for a further read. */
+        MOVE_TO_END
+    }
+
     private final ShardReader reader;
     private final RecordBuffer buffer;
+    private final ColdReadAdmission admission;
     private final PartitionReader partitionReader;
     private final ResultVerifier verifier;
     private final ClientMemoryBudget memory;
@@ -39,17 +49,20 @@ final class ShardFetch {
     private boolean failed;
     private boolean limited;
     private boolean diskReadPending;
+    private boolean hasLiveRecords;
 
     ShardFetch(
             ShardReader reader,
             RecordBuffer buffer,
+            ColdReadAdmission admission,
             RackRouter rackRouter,
             ResultVerifier verifier,
             ClientMemoryBudget memory,
             boolean isFullResponse) {
         this.reader = reader;
         this.buffer = buffer;
-        this.partitionReader = new PartitionReader(buffer, rackRouter);
+        this.admission = admission;
+        this.partitionReader = new PartitionReader(buffer, rackRouter, admission, memory);
         this.verifier = verifier;
         this.memory = memory;
         this.isFullResponse = isFullResponse;
@@ -94,11 +107,18 @@ final class ShardFetch {
         boolean isFull = (hadResponseRecords || buffer.getSizeBytes() > 0)
                 && limitBytes - buffer.getSizeBytes() < RecordBatches.HEADER_SIZE;
         limited |= isFull;
-        return !isFull || isFullResponse;
+        return !isFull || isFullResponse || admission.hasUnservedOversizedPartition();
     }
 
-    /** Returns false if the partition has data but the byte limits admitted none of it. */
-    boolean readPartition(ShardReader.Subscription subscription) {
+    /** Returns the bytes whose copying or skipping has occupied the shard. */
+    int getProcessedBytes() {
+        return buffer.getCopiedBytes() + partitionReader.getSkippedBytes();
+    }
+
+    QueueAction readPartition(ShardReader.Subscription subscription) {
+        if (admission.isDeferring(subscription.getDeferringSource())) {
+            return QueueAction.KEEP;
+        }
         FetchSessionPartition partition = subscription.getPartition();
         var replica = subscription.attachReplica();
         partition.openResult(results);
@@ -106,11 +126,21 @@ final class ShardFetch {
                 partitionReader.readPartition(reader.getShard(), partition, replica, limitBytes, allowsOversizedBatch);
         failed |= result == PartitionReader.Result.FAILED;
         limited |= result == PartitionReader.Result.LIMITED;
-        diskReadPending |= result == PartitionReader.Result.PENDING;
+        diskReadPending |= result == PartitionReader.Result.PENDING || result == PartitionReader.Result.COLD;
+        hasLiveRecords |= result == PartitionReader.Result.COMPLETE && partition.getRecordBytes() > 0;
         if (replica != null && !verifying) {
             recordStatus(subscription, verifier.verifyRead(partition, replica));
         }
-        return result != PartitionReader.Result.LIMITED || partition.getRecordBytes() > 0;
+        subscription.setDeferringSource(result == PartitionReader.Result.COLD ? admission.findDeferringSource() : null);
+        return switch (result) {
+            case LIMITED -> partition.hasRecords() ? QueueAction.REMOVE : QueueAction.KEEP;
+            case COLD -> partition.hasRecords() ? QueueAction.MOVE_TO_END : QueueAction.KEEP;
+            case PENDING -> QueueAction.REMOVE;
+            case COMPLETE, FAILED -> {
+                admission.cancelReads(partition);
+                yield QueueAction.REMOVE;
+            }
+        };
     }
 
     private boolean verifySlice() {
@@ -182,6 +212,15 @@ final class ShardFetch {
 
     boolean isDiskReadPending() {
         return diskReadPending;
+    }
+
+    /** Returns whether records reach the end of their partition. */
+    boolean hasLiveRecords() {
+        return hasLiveRecords;
+    }
+
+    ColdReadAdmission getAdmission() {
+        return admission;
     }
 
     RecordBuffer getBuffer() {

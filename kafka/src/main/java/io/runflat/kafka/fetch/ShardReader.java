@@ -2,6 +2,7 @@ package io.runflat.kafka.fetch;
 
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordStage;
+import io.runflat.kafka.fetch.ShardFetch.QueueAction;
 import io.runflat.replication.ReadablePartition;
 import io.runflat.replication.Shard;
 import java.util.ArrayDeque;
@@ -21,7 +22,10 @@ final class ShardReader {
     /** The most partitions that one task subscribes to, reads or releases. */
     static final int SLICE_PARTITION_COUNT = 512;
 
-    /** A task that has copied this much ends, so that a replay with small fetches delays live traffic only briefly. */
+    /**
+     * A task that has copied or skipped this much ends, so that a replay with small fetches delays live traffic only
+     * briefly.
+     */
     private static final int SLICE_COPIED_BYTES = 256 * 1024;
 
     private static final long NOT_NOTIFIED = Long.MIN_VALUE;
@@ -30,6 +34,7 @@ final class ShardReader {
     private final Executor flow;
     private final Executor backgroundFlow;
     private final OperationParking parking;
+    private final ColdReads coldReads;
     private final Set<Subscription> attachedSubscriptions = new LinkedHashSet<>();
     private final ArrayDeque<Subscription> readyQueue = new ArrayDeque<>();
     private final Runnable resumeTask = this::resumeOperation;
@@ -48,13 +53,18 @@ final class ShardReader {
     private final List<Subscription> skipped = new ArrayList<>();
 
     private long readyTimeNanos = NOT_NOTIFIED;
+
+    /** Whether a change has woken the operation since the last slice. A pass covers no change after its start. */
+    private boolean signaled;
+
     private boolean resumeScheduled;
     private boolean closed;
 
     /** Whether {@code attachedSubscriptions} has elements, for the session's owner. */
     private volatile boolean hasPartitions;
 
-    ShardReader(Shard shard, Executor flow, Executor backgroundFlow, OperationParking parking) {
+    ShardReader(Shard shard, Executor flow, Executor backgroundFlow, OperationParking parking, ColdReads coldReads) {
+        this.coldReads = coldReads;
         this.shard = shard;
         this.flow = flow;
         this.backgroundFlow = backgroundFlow;
@@ -64,6 +74,11 @@ final class ShardReader {
     /** Thread-safe. */
     Shard getShard() {
         return shard;
+    }
+
+    /** Thread-safe, unlike the result. */
+    ColdReads getColdReads() {
+        return coldReads;
     }
 
     /** Runs the session's tasks on the shard, in fair order with other connections. Thread-safe. */
@@ -116,10 +131,11 @@ final class ShardReader {
     }
 
     /**
-     * Reads one slice, and returns false if the pass needs another. Partitions that get no bytes because of a limit
-     * keep their position in the queue, ahead of those that do.
+     * Reads one slice, and returns false if the pass needs another. Partitions that get no bytes because of a limit or
+     * a cold read keep their position in the queue, ahead of those that do.
      */
     boolean readPartitions(ShardFetch fetch) {
+        signaled = false;
         int endIndex = Math.min(submittedPartitions.size(), appliedCount + SLICE_PARTITION_COUNT);
         for (; appliedCount < endIndex && !closed; appliedCount++) {
             applySubmission(submittedPartitions.get(appliedCount));
@@ -136,16 +152,16 @@ final class ShardReader {
                 readyTimeNanos = NOT_NOTIFIED;
             }
         }
-        int sliceEndBytes = fetch.getBuffer().getCopiedBytes() + SLICE_COPIED_BYTES;
+        int sliceEndBytes = fetch.getProcessedBytes() + SLICE_COPIED_BYTES;
         for (int count = 0; unreadCount > 0 && !closed && fetch.needsMorePartitions(); count++, unreadCount--) {
-            if (count == SLICE_PARTITION_COUNT || fetch.getBuffer().getCopiedBytes() >= sliceEndBytes) {
+            if (count == SLICE_PARTITION_COUNT || fetch.getProcessedBytes() >= sliceEndBytes) {
                 return false;
             }
             Subscription subscription = readyQueue.remove();
-            if (subscription.partition.isRemoved() || fetch.readPartition(subscription)) {
-                subscription.queued = false;
-            } else {
-                skipped.add(subscription);
+            switch (subscription.partition.isRemoved() ? QueueAction.REMOVE : fetch.readPartition(subscription)) {
+                case REMOVE -> subscription.queued = false;
+                case KEEP -> skipped.add(subscription);
+                case MOVE_TO_END -> readyQueue.add(subscription);
             }
         }
         while (!closed && !skipped.isEmpty()) {
@@ -161,6 +177,7 @@ final class ShardReader {
     void close() {
         closed = true;
         wakeOperation();
+        coldReads.cancelAllReads();
         readyQueue.clear();
         ready = false;
         attachedSubscriptions.stream().limit(SLICE_PARTITION_COUNT).toList().forEach(Subscription::detachReplica);
@@ -195,6 +212,10 @@ final class ShardReader {
         private final FetchSessionPartition partition;
         private @Nullable ReadablePartition replica;
         private boolean queued;
+
+        /** Spares a request's later passes the read of a deferred partition, until it changes. */
+        private @Nullable Object deferringSource;
+
         private boolean awaitsHighWatermark;
 
         private Subscription(FetchSessionPartition partition) {
@@ -203,6 +224,15 @@ final class ShardReader {
 
         FetchSessionPartition getPartition() {
             return partition;
+        }
+
+        @Nullable
+        Object getDeferringSource() {
+            return deferringSource;
+        }
+
+        void setDeferringSource(@Nullable Object source) {
+            deferringSource = source;
         }
 
         /** Wakes the operation when it should verify this partition again. An earlier wait also does. */
@@ -225,11 +255,15 @@ final class ShardReader {
             if (!ready) {
                 readyTimeNanos = shard.getLoop().getClock().getMonotonicNanos();
                 ready = true;
+            }
+            if (!signaled) {
+                signaled = true;
                 wakeOperation();
             }
         }
 
         private void addToQueue() {
+            deferringSource = null;
             if (!queued) {
                 queued = true;
                 readyQueue.add(this);

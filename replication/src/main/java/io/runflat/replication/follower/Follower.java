@@ -97,7 +97,9 @@ public final class Follower implements LogComparison.Listener {
         return broker != null
                 && !clientRack.isEmpty()
                 && clientRack.equals(broker.rack())
+                && broker.isHealthy(replica.getDirectory().getId())
                 && isReceiving()
+                && (stream == null || !stream.delaysReaders())
                 && flowControl.isInIsr()
                 && log.getEndEpoch() == leaderEpoch
                 && replica.getInfo().isComplete(shard.getBrokerId())

@@ -140,8 +140,20 @@ final class InboundStream {
     }
 
     void onConfirmation(long highWatermark) {
-        confirmation.recordConfirmation(highWatermark);
+        confirmation.recordConfirmation(highWatermark, getTimeNanos());
         replica.scheduleBarrierCheck();
+        if (delaysReaders()) {
+            replica.notifyListeners();
+        }
+    }
+
+    /** Returns whether the leader's messages have lately arrived too late for consumers. */
+    boolean delaysReaders() {
+        return confirmation.hasSlowRoundTrips() && confirmation.isSlowAt(getTimeNanos());
+    }
+
+    private long getTimeNanos() {
+        return replica.getShard().getLoop().getClock().getMonotonicNanos();
     }
 
     void onSkip(long absentBytes, long startOffset) {
@@ -209,7 +221,7 @@ final class InboundStream {
             FollowerMessages.writeSubscribe(message, subscription);
         } else if (accepted) {
             writeReport(message, streamId);
-            if (confirmation.takeRequest(replica.getShard().getLoop().getClock().getMonotonicNanos())) {
+            if (confirmation.takeRequest(getTimeNanos())) {
                 FollowerMessages.writeConfirmationRequest(message, streamId);
             }
         }

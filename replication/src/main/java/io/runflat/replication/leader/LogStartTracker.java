@@ -103,8 +103,9 @@ final class LogStartTracker {
 
     /** Returns whether a change waits for a replica, rather than for the end of a read lease. */
     boolean isWaitingForReplicas() {
-        return changes.stream().anyMatch(change -> change.commitTimeMs == UNKNOWN_TIME
-                && (!awaitsMarker(change) || shard.getTimeMs() - startTimeMs >= MARKER_TIMEOUT_MS));
+        return changes.stream()
+                .anyMatch(change -> change.commitTimeMs == UNKNOWN_TIME
+                        && (!awaitsMarker(change) || shard.getTimeMs() - startTimeMs >= MARKER_TIMEOUT_MS));
     }
 
     /**

@@ -3,16 +3,21 @@ package io.runflat.replication.repair;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.BatchSink;
 import io.runflat.common.CodeProbes;
+import io.runflat.common.PendingRead;
+import io.runflat.common.ReadRequester;
+import io.runflat.common.ReadWaiters;
 import io.runflat.common.RecordBatches;
 import io.runflat.replication.protocol.RangeRequest.Purpose;
+import io.runflat.replication.state.PeerBatchSource;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.Ticker;
 import io.runflat.storage.OffsetRange;
 import io.runflat.transport.Transport;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PeerReadCache {
     private static final int MAX_SIZE_BYTES = 8 << 20;
+    private static final int RESPONSE_BYTES = 1 << 20;
     private static final int MAX_QUEUED_COUNT = 1_024;
     private static final long RETENTION_MS = 1_000;
 
@@ -32,13 +38,13 @@ public final class PeerReadCache {
         }
     }
 
-    private record Entry(Request request, PeerBatchReader.Result result, long expiryTimeMs) {}
+    private record Entry(Request request, PeerBatchSource.Result result, long expiryTimeMs) {}
 
     private final Ticker ticker;
     private final Transport transport;
     private final Consumer<ReplicaState> dataListener;
     private final Ticker.Task expiryTask;
-    private final SequencedSet<Request> queuedRequests = new LinkedHashSet<>();
+    private final SequencedMap<Request, ReadWaiters> queuedRequests = new LinkedHashMap<>();
     private final Deque<Entry> entries = new ArrayDeque<>();
     private long sizeBytes;
     private boolean requestRunning;
@@ -54,10 +60,16 @@ public final class PeerReadCache {
     }
 
     /** {@code dataListener} runs once a peer has supplied the committed {@code offset}. */
-    public void requestOffset(ReplicaState replica, long offset) {
-        if (queuedRequests.size() < MAX_QUEUED_COUNT) {
-            queuedRequests.add(new Request(replica, offset));
+    public void requestOffset(ReplicaState replica, long offset, ReadRequester requester) {
+        long expectedBytes = Math.min(RESPONSE_BYTES, replica.getLog().getSizeBytes());
+        PendingRead read = requester.admitRead(this, offset, (int) expectedBytes, 0);
+        if (read != null && queuedRequests.size() < MAX_QUEUED_COUNT) {
+            queuedRequests
+                    .computeIfAbsent(new Request(replica, offset), _ -> new ReadWaiters())
+                    .addRead(read);
             sendNextRequest();
+        } else if (read != null) {
+            read.endWait(PendingRead.State.FAILED);
         }
     }
 
@@ -119,14 +131,20 @@ public final class PeerReadCache {
 
     private void sendNextRequest() {
         while (!requestRunning && !queuedRequests.isEmpty()) {
-            Request request = queuedRequests.removeFirst();
-            if (findEntry(request) == null && !request.replica().getShard().areReadsStopped()) {
-                sendRequest(request);
+            Map.Entry<Request, ReadWaiters> next = queuedRequests.pollFirstEntry();
+            Request request = next.getKey();
+            boolean isCached = findEntry(request) != null;
+            if (!isCached
+                    && next.getValue().hasWaitingRead()
+                    && !request.replica().getShard().areReadsStopped()) {
+                sendRequest(request, next.getValue());
+            } else {
+                next.getValue().completeReads(isCached);
             }
         }
     }
 
-    private void sendRequest(Request request) {
+    private void sendRequest(Request request, ReadWaiters waiters) {
         PeerBatchReader current = reader;
         if (current == null || !current.belongsTo(request.replica())) {
             closeReader();
@@ -136,6 +154,7 @@ public final class PeerReadCache {
         requestRunning = true;
         current.readBatches(new OffsetRange(request.offset(), Long.MAX_VALUE), result -> {
             requestRunning = false;
+            waiters.completeReads(result != null);
             if (result != null) {
                 addEntry(new Entry(request, result, ticker.getTimeMs() + RETENTION_MS));
                 dataListener.accept(request.replica());

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Bounds the running fetches of one shard, and with them their memory and sockets. Each kind of fetch has its own queue, so none
- * waits for a slower kind.
+ * Bounds the running fetches of one shard, and with them their memory and sockets. Each kind of fetch has its own
+ * queue, so none waits for a slower kind.
  */
 public final class RangeFetchScheduler {
     private static final int MAX_RUNNING_REPAIRS = 2;

@@ -166,7 +166,8 @@ final class RangePeers {
     }
 
     private RangeConnectionPool.Service getService(BrokerInfo peer) {
-        return new RangeConnectionPool.Service(peer.id(), peer.epoch(), replica.getId().getShardIndex(peer.shardCount()));
+        return new RangeConnectionPool.Service(
+                peer.id(), peer.epoch(), replica.getId().getShardIndex(peer.shardCount()));
     }
 
     /** An open request gets an unavailable response. */

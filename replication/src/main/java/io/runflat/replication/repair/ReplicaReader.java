@@ -69,7 +69,7 @@ public final class ReplicaReader implements FailoverReader {
         boolean canStoreCopy =
                 replica.getDirectory().hasSpareSpace() && replica.getDirectory().getHealth() != DirectoryHealth.FULL;
         if (prefersPeers() || (!canStoreCopy && (status == ReadStatus.ABSENT || isCorrupt(offset)))) {
-            peerReads.requestOffset(replica, offset);
+            peerReads.requestOffset(replica, offset, sink.getRequester());
         }
         if (status == ReadStatus.ABSENT && canStoreCopy) {
             requestBackfill(offset);
@@ -112,7 +112,7 @@ public final class ReplicaReader implements FailoverReader {
         if (hasFailed
                 || !isStoreResponsive()
                 || log.getRanges().estimateBytes(offset, log.getCommittedOffset()) <= TAIL_BYTES) {
-            peerReads.requestOffset(replica, offset);
+            peerReads.requestOffset(replica, offset, sink.getRequester());
         }
         return hasFailed && !peerReads.endsAt(replica, offset) ? ReadStatus.FAILED : ReadStatus.PENDING;
     }

@@ -2,7 +2,9 @@ package io.runflat.replication.shard;
 
 import io.runflat.common.BatchSink;
 import io.runflat.common.DirectoryId;
+import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
+import io.runflat.common.ReadRequester;
 import io.runflat.metadata.CleanupPolicy;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
@@ -51,6 +53,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One local replica. It replaces its role at every leader epoch and routes requests and storage events to it. */
 final class Replica implements Partition, PartitionLog.Listener {
+    /** Most handovers and elections take less. A deferred one, or one without a controller, has no bound. */
+    private static final long CANDIDACY_MS = 1_000;
+
     private final ReplicaState state;
     private final PartitionLog log;
     private final ProposalBatcher proposals;
@@ -73,6 +78,7 @@ final class Replica implements Partition, PartitionLog.Listener {
     private @Nullable TrafficCounter traffic;
 
     private final AppendTimes appendTimes = new AppendTimes();
+    private long candidacyEndMs = Long.MIN_VALUE;
     private boolean closed;
 
     Replica(
@@ -110,7 +116,7 @@ final class Replica implements Partition, PartitionLog.Listener {
     AppendAdmission getAdmission() {
         if (admission == null) {
             admission = new AppendAdmission(
-                    state, reader, forwarder, transactionChannel, this::findLeader, this::isLeadershipExpected);
+                    state, reader, forwarder, transactionChannel, this::findLeader, this::mayBeElected);
         }
         return admission;
     }
@@ -133,7 +139,11 @@ final class Replica implements Partition, PartitionLog.Listener {
     void applyChange(boolean hasConfigChanged) {
         PartitionInfo previous = state.getInfo();
         boolean wasAdmitted = state.isAdmitted();
+        boolean wasCandidate = isCandidate();
         state.updateInfo();
+        if (isCandidate() && !wasCandidate) {
+            startCandidacy();
+        }
         PartitionInfo info = state.getInfo();
         if (hasConfigChanged || info.leader() != previous.leader()) {
             applyConfig();
@@ -174,6 +184,9 @@ final class Replica implements Partition, PartitionLog.Listener {
     void onBrokersChanged() {
         if (leader != null) {
             leader.onBrokersChanged();
+        } else {
+            // A follower may have to send its consumers to the leader.
+            state.notifyListeners();
         }
         if (log.getDamage().findLostRange(0) != null) {
             // The replica becomes complete once its damage is in the metadata.
@@ -399,10 +412,27 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     @Override
     public boolean isLeadershipExpected() {
-        PartitionInfo info = state.getInfo();
-        return (!closed && info.handoverTarget() == state.getShard().getBrokerId())
-                || (!closed && info.isInQuorumElection() && state.wasInIsr())
+        return (isCandidate() && state.getShard().getLoop().getClock().getMonotonicMs() < candidacyEndMs)
                 || (follower != null && follower.isElectionExpected());
+    }
+
+    /** For appends, which bound their own wait. */
+    private boolean mayBeElected() {
+        return isCandidate() || isLeadershipExpected();
+    }
+
+    private boolean isCandidate() {
+        PartitionInfo info = state.getInfo();
+        return !closed
+                && (info.handoverTarget() == state.getShard().getBrokerId()
+                        || (info.isInQuorumElection() && state.wasInIsr()));
+    }
+
+    /** The listeners then answer the requests that still wait for the election. */
+    private void startCandidacy() {
+        EventLoop loop = state.getShard().getLoop();
+        candidacyEndMs = loop.getClock().getMonotonicMs() + CANDIDACY_MS;
+        loop.scheduleMs(CANDIDACY_MS, state::notifyListeners);
     }
 
     @Override
@@ -527,8 +557,8 @@ final class Replica implements Partition, PartitionLog.Listener {
     }
 
     @Override
-    public AbortLookup lookUpAborts(long offset) {
-        return summaryScans.lookUpAborts(state, reader, offset);
+    public AbortLookup lookUpAborts(long offset, ReadRequester requester) {
+        return summaryScans.lookUpAborts(state, reader, offset, requester);
     }
 
     @Override

@@ -1,7 +1,11 @@
 package io.runflat.replication.shard;
 
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.BatchSink;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
+import io.runflat.common.PendingRead;
+import io.runflat.common.ReadRequester;
 import io.runflat.replication.AbortLookup;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
@@ -19,7 +23,8 @@ import java.util.Set;
 
 /**
  * Scans the summaries of aborted transactions that one shard's consumers reach, and caches the scans. A scan advances
- * only in the calls of its readers. Owned by the shard's event loop.
+ * only in the calls of its readers, and only until it has decided their next batch, so that they find the scanned
+ * batches in the cache and an evicted scan costs little. Owned by the shard's event loop.
  */
 final class SummaryScans {
     /** In entries, of about 24 bytes each. */
@@ -33,10 +38,22 @@ final class SummaryScans {
     /** A full cache delays new scans, since readers that evict each other's partial scans would all starve. */
     private static final long MIN_IDLE_MS = 500;
 
-    /** Readers before a lost range share no scan with those after it, because theirs fails. */
+    /** Readers before a lost range share no scan with those after it, because theirs decides nothing after it. */
     private record Key(PartitionId partitionId, int logGeneration, long endOffset, long nextLostOffset) {}
 
     private record Entry(SummaryScan scan, int weight, long useTimeMs) {}
+
+    private record ScanSink(SummaryScan scan, ReadRequester requester) implements BatchSink {
+        @Override
+        public void acceptBatches(ByteBuf source, int index, int length, long endOffset) {
+            scan.acceptBatches(source, index, length, endOffset);
+        }
+
+        @Override
+        public ReadRequester getRequester() {
+            return requester;
+        }
+    }
 
     /** The least recently used is first. */
     private final SequencedMap<Key, Entry> entries = new LinkedHashMap<>();
@@ -45,7 +62,7 @@ final class SummaryScans {
     private long totalWeight;
 
     /** After {@link ReadStatus#PENDING}, the replica's listeners run when another call can make progress. */
-    AbortLookup lookUpAborts(ReplicaState replica, BatchReader reader, long offset) {
+    AbortLookup lookUpAborts(ReplicaState replica, BatchReader reader, long offset, ReadRequester requester) {
         PartitionLog log = replica.getLog();
         TransactionHistory history = log.getTransactionHistory();
         OffsetRange range = AbortLookup.findScanRange(history, offset);
@@ -64,8 +81,13 @@ final class SummaryScans {
         if (!isReusable && !reserveWeight(replica)) {
             return AbortLookup.createFromScan(ReadStatus.PENDING, history, scan);
         }
-        ReadStatus status = scan.isComplete() ? ReadStatus.OK : continueScan(replica, reader, scan);
-        int weight = scan.isComplete() ? MIN_SCAN_WEIGHT + scan.getEntryCount() : SummaryScan.MAX_ENTRY_COUNT;
+        ReadStatus status = continueScan(replica, reader, scan, offset, requester);
+        // Admitted scans grow.
+        while (totalWeight > 2L * MAX_WEIGHT) {
+            removeEntry(entries.firstEntry().getKey());
+        }
+        int weight =
+                status == ReadStatus.PENDING ? SummaryScan.MAX_ENTRY_COUNT : MIN_SCAN_WEIGHT + scan.getEntryCount();
         entries.put(key, new Entry(scan, weight, replica.getShard().getTimeMs()));
         totalWeight += weight;
         return AbortLookup.createFromScan(status, history, scan);
@@ -103,14 +125,34 @@ final class SummaryScans {
         waitingReplicas.clear();
     }
 
-    private static ReadStatus continueScan(ReplicaState replica, BatchReader reader, SummaryScan scan) {
-        ReadStatus status =
-                reader.read(scan.getNextOffset(), scan.getRange().endOffset(), MAX_BYTES_PER_CALL, true, scan);
-        if (status != ReadStatus.OK || scan.isComplete()) {
-            return status;
+    /** Returns {@link ReadStatus#OK} if the batch at {@code offset} is decided. */
+    private ReadStatus continueScan(
+            ReplicaState replica, BatchReader reader, SummaryScan scan, long offset, ReadRequester requester) {
+        ReadStatus status = ReadStatus.OK;
+        long startOffset = scan.getNextOffset();
+        if (scan.getDecidedOffset() <= offset && !scan.isComplete()) {
+            long endOffset = scan.getRange().endOffset();
+            status = reader.read(startOffset, endOffset, MAX_BYTES_PER_CALL, true, new ScanSink(scan, requester));
+            OffsetRange lost = replica.getLog().getDamage().findLostRange(startOffset);
+            if (status == ReadStatus.LOST && lost != null && lost.containsOffset(startOffset) && offset < startOffset) {
+                scan.skipLostRange(lost.endOffset());
+                status = ReadStatus.OK;
+            }
         }
-        // In a later task, since the caller may not listen yet.
-        replica.getShard().getLoop().execute(replica::notifyListeners);
+        if (scan.getDecidedOffset() > offset) {
+            return ReadStatus.OK;
+        }
+        if (status != ReadStatus.OK || scan.isComplete()) {
+            return scan.isComplete() ? ReadStatus.LOST : status;
+        }
+        // The next step runs in a later task, since the caller may not listen yet.
+        PendingRead step = requester.admitRead(this, startOffset, 0, 0);
+        replica.getShard().getLoop().execute(() -> {
+            if (step != null) {
+                step.endWait(PendingRead.State.LOADED);
+            }
+            replica.notifyListeners();
+        });
         return ReadStatus.PENDING;
     }
 

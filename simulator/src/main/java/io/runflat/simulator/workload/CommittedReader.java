@@ -5,6 +5,7 @@ import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 import io.netty.buffer.ByteBufUtil;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
+import io.runflat.common.ReadRequester;
 import io.runflat.replication.AbortLookup;
 import io.runflat.replication.Partition;
 import io.runflat.simulator.client.ClientPolicy;
@@ -182,7 +183,7 @@ final class CommittedReader {
             return;
         }
         long[] nextOffset = {random.nextLong(replica.getLogStartOffset(), stableOffset)};
-        AbortLookup aborts = replica.lookUpAborts(nextOffset[0]);
+        AbortLookup aborts = replica.lookUpAborts(nextOffset[0], ReadRequester.INTERNAL);
         if (aborts.status() != ReadStatus.OK) {
             return;
         }

@@ -5,10 +5,13 @@ import io.runflat.common.BatchSink;
 import io.runflat.common.ControlBatches;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.OffsetRange;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /**
- * Collects the aborted transactions of a summary's suffix from its abort batches. Once it is complete, it is immutable.
- * See {@link io.runflat.storage.AbortedBatches}.
+ * Collects the aborted transactions of a summary's suffix from its abort batches. A partial scan already decides the
+ * batches below {@link #getDecidedOffset}. Once it is complete, it is immutable. See
+ * {@link io.runflat.storage.AbortedBatches}.
  */
 public final class SummaryScan implements BatchSink {
     /** The most abort batches with records in one summary. */
@@ -16,6 +19,11 @@ public final class SummaryScan implements BatchSink {
 
     private final OffsetRange range;
     private final AbortedIndex abortedIndex = new AbortedIndex();
+
+    /** By producer ID, the first scanned batch of each transaction whose control batch is unknown. Lowest first. */
+    private final SequencedMap<Long, Long> openOffsets = new LinkedHashMap<>(0);
+
+    private long lostOffset = Long.MAX_VALUE;
     private long nextOffset;
     private int entryCount;
 
@@ -38,26 +46,56 @@ public final class SummaryScan implements BatchSink {
     }
 
     public int getEntryCount() {
-        return entryCount;
+        return entryCount + openOffsets.size();
+    }
+
+    /** Returns the offset below which the outcome of every scanned batch is known. */
+    public long getDecidedOffset() {
+        if (isComplete() && lostOffset == Long.MAX_VALUE) {
+            return range.endOffset();
+        }
+        long endOffset = Math.min(nextOffset, lostOffset);
+        return openOffsets.isEmpty()
+                ? endOffset
+                : Math.min(endOffset, openOffsets.firstEntry().getValue());
+    }
+
+    /** Continues at {@code endOffset}, since control batches after a lost range can decide the batches before it. */
+    public void skipLostRange(long endOffset) {
+        lostOffset = Math.min(lostOffset, nextOffset);
+        nextOffset = Math.max(nextOffset, endOffset);
     }
 
     @Override
     public void acceptBatches(ByteBuf source, int index, int length, long endOffset) {
         for (int next = index; next < index + length; next += RecordBatches.getSize(source, next)) {
-            if (RecordBatches.isControl(source, next) && !ControlBatches.isCommit(source, next)) {
-                long offset = RecordBatches.getBaseOffset(source, next);
-                long firstOffset = ControlBatches.getFirstOffset(source, next);
-                if (offset >= nextOffset && firstOffset >= 0 && firstOffset < offset) {
-                    abortedIndex.addEntry(
-                            new AbortedTransaction(RecordBatches.getProducerId(source, next), firstOffset, offset));
-                    entryCount++;
+            long offset = RecordBatches.getBaseOffset(source, next);
+            if (RecordBatches.isControl(source, next)) {
+                if (offset >= nextOffset) {
+                    acceptControlBatch(source, next, offset);
                 }
+            } else if (RecordBatches.isTransactional(source, next)) {
+                openOffsets.putIfAbsent(RecordBatches.getProducerId(source, next), offset);
             }
         }
         nextOffset = endOffset;
     }
 
-    /** Requires a complete scan, and a batch with an offset in its range. */
+    private void acceptControlBatch(ByteBuf source, int index, long offset) {
+        long producerId = RecordBatches.getProducerId(source, index);
+        long firstOffset = ControlBatches.getFirstOffset(source, index);
+        if (firstOffset < 0 || firstOffset >= offset) {
+            return;
+        }
+        // The control batch of an earlier transaction may be in a lost range.
+        openOffsets.computeIfPresent(producerId, (_, openOffset) -> firstOffset <= openOffset ? null : openOffset);
+        if (!ControlBatches.isCommit(source, index)) {
+            abortedIndex.addEntry(new AbortedTransaction(producerId, firstOffset, offset));
+            entryCount++;
+        }
+    }
+
+    /** Requires a batch in the scan's range and below {@link #getDecidedOffset}. */
     public boolean isAborted(long producerId, long baseOffset) {
         return abortedIndex.isAborted(producerId, baseOffset);
     }

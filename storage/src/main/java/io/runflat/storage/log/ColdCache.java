@@ -2,65 +2,82 @@ package io.runflat.storage.log;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
-import io.runflat.storage.EpochHistory;
-import io.runflat.storage.WorkClass;
+import io.runflat.common.PartitionId;
 import io.runflat.storage.memory.Chunk;
-import io.runflat.storage.segment.Extent;
-import io.runflat.storage.segment.ReadResult;
-import io.runflat.storage.segment.SegmentQuery;
-import java.util.ArrayDeque;
+import io.runflat.storage.memory.ReadAheadCredit;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's read-ahead windows and its queue of disk reads. The read-ahead shrinks as readers multiply, so that each
- * keeps its window until it has consumed it. Owned by the shard's event loop.
+ * One shard's windows of segments. A client's read starts only if its window fits, and that window cannot be evicted
+ * before the client has had time to return for it. The read-ahead shrinks as readers multiply, and stops while too much
+ * of it is evicted unread. Owned by the shard's event loop.
  */
 final class ColdCache {
-    private static final int MAX_RUNNING_QUERIES = 4;
     private static final long WINDOW_TIMEOUT_MS = 30_000;
 
-    /** Verified batches from a segment and the file position after them, or batches that a bypass has dropped. */
+    /** A Fetch waits for its reads if its client may take half of this time to return. */
+    private static final long PROTECTION_MS = 500;
+
+    /** Queued reads and cursors take under 512 and 256 bytes of heap each, so together 3/16 of the capacity. */
+    private static final int CAPACITY_BYTES_PER_ENTRY = 4096;
+
+    private static final int MIN_ENTRY_COUNT = 256;
+
+    /** Verified batches from a segment, or batches that a bypass has dropped. */
     static final class Window {
         private final Consumer<Window> onRemoved;
         final Chunk chunk;
-        final long endPosition;
-        /** The position in the log's tail up to which its growth was deducted from the cost of reads. */
-        final long chargedPosition;
+
+        /** What was loaded for a client and has not been delivered. */
+        private int unreadBytes;
 
         private long lastUseMs;
 
-        Window(Consumer<Window> onRemoved, Chunk chunk, long endPosition, long chargedPosition) {
-            this.chargedPosition = chargedPosition;
+        Window(Consumer<Window> onRemoved, Chunk chunk, boolean isForClient) {
             this.onRemoved = onRemoved;
             this.chunk = chunk;
-            this.endPosition = endPosition;
+            this.unreadBytes = isForClient ? chunk.getSizeBytes() : 0;
         }
     }
+
+    /**
+     * Where a window has ended. It outlasts the window, so that a sequential reader needs no index.
+     *
+     * @param chargedPosition the position in the log's tail up to which its growth was deducted from the cost of reads
+     */
+    record Cursor(long segmentId, long filePosition, long chargedPosition) {}
+
+    private record CursorKey(PartitionId partitionId, long offset) {}
 
     private final DirectoryServices services;
     private final EventLoop loop;
     private final long capacityBytes;
+    private final long maxEntryCount;
+    private final ColdReadQueue queue;
+    private final ReadAheadCredit credit;
 
-    /** Both in order of last use. Consumed windows are evicted first. */
+    /** Each in order of last use. Consumed windows are evicted first, and protected ones never. */
+    private final SequencedSet<Window> protectedWindows = new LinkedHashSet<>();
+
     private final SequencedSet<Window> activeWindows = new LinkedHashSet<>();
-
     private final SequencedSet<Window> consumedWindows = new LinkedHashSet<>();
-    private final Queue<Runnable> queuedQueries = new ArrayDeque<>();
-    private int runningCount;
-    /** Queries that wait for the background budget. */
-    private int waitingCount;
-
+    private final SequencedMap<CursorKey, Cursor> cursors = new LinkedHashMap<>();
     private long usedBytes;
+    private long protectedBytes;
     private long tickTimeMs;
 
     ColdCache(DirectoryServices services, EventLoop loop, long capacityBytes) {
         this.services = services;
         this.loop = loop;
         this.capacityBytes = capacityBytes;
+        this.maxEntryCount = Math.max(MIN_ENTRY_COUNT, capacityBytes / CAPACITY_BYTES_PER_ENTRY);
+        this.queue = new ColdReadQueue(services.context().budget(), loop, () -> capacityBytes / 4 * 3 - protectedBytes);
+        this.credit = new ReadAheadCredit(capacityBytes);
         this.tickTimeMs = loop.getClock().getMonotonicMs();
     }
 
@@ -72,34 +89,51 @@ final class ColdCache {
         return loop;
     }
 
-    int getReadAheadBytes() {
-        int maxBytes = services.context().config().segments().ioBytes();
-        long readerCount = activeWindows.size() + waitingCount + queuedQueries.size() + runningCount + 1L;
-        return Math.clamp(capacityBytes / 2 / readerCount, maxBytes / 64, maxBytes);
+    ColdReadQueue getQueue() {
+        return queue;
     }
 
-    /** {@code query} is evaluated when it starts. {@code callback} runs on the shard's loop. */
-    void submitQuery(
-            Extent extent,
-            EpochHistory epochs,
-            long costBytes,
-            Supplier<SegmentQuery> query,
-            Consumer<ReadResult> callback) {
-        waitingCount++;
-        Runnable enqueueQuery = () -> {
-            waitingCount--;
-            queuedQueries.add(() -> startQuery(extent, epochs, query.get(), callback));
-            startQueuedQueries();
-        };
-        if (costBytes > 0) {
-            services.context().budget().requestBytes(WorkClass.REPLAY, costBytes, () -> loop.execute(enqueueQuery));
-        } else {
-            enqueueQuery.run();
+    /** Repeated reads have half of the queue for themselves. */
+    boolean canQueueClientRead(boolean isRepeated) {
+        return queue.getQueuedCount() < (isRepeated ? maxEntryCount : maxEntryCount / 2);
+    }
+
+    boolean allowsClientReadAhead() {
+        return credit.allowsReadAhead();
+    }
+
+    int getReadAheadBytes(boolean isForClient) {
+        int maxBytes = services.context().config().segments().ioBytes();
+        long readerCount =
+                protectedWindows.size() + activeWindows.size() + queue.getQueuedCount() + queue.getActiveCount() + 1L;
+        long shareBytes = isForClient && !allowsClientReadAhead() ? 0 : capacityBytes / 2 / readerCount;
+        return Math.clamp(shareBytes, maxBytes / 64, maxBytes);
+    }
+
+    /** Returns whether a client's next window would fit beside all that are unread, and would delay no other read. */
+    boolean allowsClientPrefetch() {
+        long windowCount = protectedWindows.size() + activeWindows.size() + queue.getActiveCount() + 1L;
+        return allowsClientReadAhead()
+                && queue.getQueuedCount() == 0
+                && windowCount * services.context().config().segments().ioBytes() <= capacityBytes / 2;
+    }
+
+    @Nullable
+    Cursor findCursor(PartitionId partitionId, long offset) {
+        return cursors.get(new CursorKey(partitionId, offset));
+    }
+
+    /** Replaces the cursor at the start of {@code chunk} with one at its end. */
+    void advanceCursor(PartitionId partitionId, Chunk chunk, Cursor cursor) {
+        cursors.remove(new CursorKey(partitionId, chunk.getBaseOffset()));
+        cursors.putLast(new CursorKey(partitionId, chunk.getEndOffset()), cursor);
+        if (cursors.size() > maxEntryCount) {
+            cursors.pollFirstEntry();
         }
     }
 
     /** Never evicts the new window, even if it exceeds the capacity. */
-    void addWindow(Window window) {
+    void addWindow(Window window, boolean isAwaitedByClient) {
         usedBytes += window.chunk.getCapacityBytes();
         while (usedBytes > capacityBytes && !(consumedWindows.isEmpty() && activeWindows.isEmpty())) {
             if (consumedWindows.isEmpty()) {
@@ -107,28 +141,47 @@ final class ColdCache {
             }
             removeWindow((consumedWindows.isEmpty() ? activeWindows : consumedWindows).getFirst());
         }
-        recordUse(window, false);
+        window.lastUseMs = tickTimeMs;
+        (isAwaitedByClient ? protectedWindows : activeWindows).add(window);
+        protectedBytes += isAwaitedByClient ? window.chunk.getCapacityBytes() : 0;
     }
 
-    void recordUse(Window window, boolean consumed) {
-        (consumed ? activeWindows : consumedWindows).remove(window);
-        (consumed ? consumedWindows : activeWindows).addLast(window);
+    /** Records that a reader has taken the window's bytes up to {@code endPosition}. */
+    void recordUse(Window window, int endPosition) {
+        int remainingBytes = window.chunk.getSizeBytes() - endPosition;
+        if (remainingBytes < window.unreadBytes) {
+            credit.recordDelivery(window.unreadBytes - remainingBytes);
+            window.unreadBytes = remainingBytes;
+        }
+        endProtection(window);
+        (remainingBytes == 0 ? activeWindows : consumedWindows).remove(window);
+        (remainingBytes == 0 ? consumedWindows : activeWindows).addLast(window);
         window.lastUseMs = tickTimeMs;
     }
 
     void removeWindow(Window window) {
+        endProtection(window);
         activeWindows.remove(window);
         consumedWindows.remove(window);
         usedBytes -= window.chunk.getCapacityBytes();
+        credit.recordWaste(window.unreadBytes);
         window.onRemoved.accept(window);
         window.chunk.releaseBuffer();
     }
 
-    /** Frees the windows of readers that have stopped, which would keep the read-ahead small. */
+    /** Frees the windows and queued reads of readers that have stopped, which would keep the read-ahead small. */
     void expireWindows(long nowMs) {
         tickTimeMs = nowMs;
+        while (!protectedWindows.isEmpty() && nowMs - protectedWindows.getFirst().lastUseMs > PROTECTION_MS) {
+            Window window = protectedWindows.getFirst();
+            endProtection(window);
+            activeWindows.add(window);
+        }
         expireWindows(activeWindows);
         expireWindows(consumedWindows);
+        if (queue.getQueuedCount() > 0) {
+            queue.removeAbandonedQueries();
+        }
     }
 
     private void expireWindows(SequencedSet<Window> windows) {
@@ -137,23 +190,12 @@ final class ColdCache {
         }
     }
 
-    private void startQueuedQueries() {
-        while (runningCount < MAX_RUNNING_QUERIES && !queuedQueries.isEmpty()) {
-            queuedQueries.remove().run();
+    private void endProtection(Window window) {
+        if (protectedWindows.remove(window)) {
+            protectedBytes -= window.chunk.getCapacityBytes();
+            if (queue.getQueuedCount() > 0) {
+                loop.execute(queue::startQueries);
+            }
         }
-    }
-
-    private void startQuery(Extent extent, EpochHistory epochs, SegmentQuery query, Consumer<ReadResult> callback) {
-        runningCount++;
-        services.segmentReader()
-                .submitQuery(
-                        extent,
-                        epochs,
-                        query,
-                        result -> loop.execute(() -> {
-                            runningCount--;
-                            callback.accept(result);
-                            startQueuedQueries();
-                        }));
     }
 }

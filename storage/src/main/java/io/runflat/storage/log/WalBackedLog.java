@@ -359,7 +359,7 @@ final class WalBackedLog implements PartitionLog {
             Chunk tailChunk = state.findTailChunk(nextOffset);
             Chunk chunk = tailChunk != null ? tailChunk : coldReader.findChunk(nextOffset);
             if (chunk == null) {
-                return readBytes > 0 ? ReadStatus.OK : coldReader.startRead(nextOffset);
+                return readBytes > 0 ? ReadStatus.OK : coldReader.startRead(nextOffset, sink.getRequester());
             }
             int start = chunk.findPosition(nextOffset);
             if (RecordBatches.isGap(chunk.getBuffer(), start)) {
@@ -382,7 +382,7 @@ final class WalBackedLog implements PartitionLog {
             sink.acceptBatches(chunk.getBuffer(), start, end - start, nextOffset);
             readBytes += end - start;
             if (tailChunk == null) {
-                coldReader.recordRead(chunk, end);
+                coldReader.recordRead(chunk, end, sink.getRequester());
             }
             if (end < chunk.getSizeBytes()) {
                 break;

@@ -2,6 +2,8 @@ package io.runflat.storage.remote;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.BatchSink;
+import io.runflat.common.PendingRead;
+import io.runflat.common.ReadWaiters;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.ScheduledTask;
 import io.runflat.common.store.ObjectStoreException;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves one partition's remote reads from decompressed chunks, and reads ahead of sequential readers. A load continues
- * when its Fetch has timed out. Owned by the shard's event loop.
+ * when its Fetch has timed out, but does not start when its requesters have left. Owned by the shard's event loop.
  */
 final class ChunkCache {
     private static final long TICK_MS = 100;
@@ -35,6 +37,10 @@ final class ChunkCache {
     private static final long IDLE_TIME_MS = 10_000;
 
     private static final int MAX_ENTRY_COUNT = 1_024;
+
+    /** Of the whole broker. Each takes about 1 KiB of heap while it waits for a footer or for memory. */
+    private static final int MAX_LOAD_COUNT = 2_048;
+
     private static final int MAX_PREFETCHED_FOOTER_COUNT = 16;
     private static final int READ_AHEAD_GROWTH_FACTOR = 4;
 
@@ -42,6 +48,7 @@ final class ChunkCache {
     private static final class Entry {
         final OffsetRange range;
         final Footer.@Nullable Chunk chunk;
+        final ReadWaiters waiters = new ReadWaiters();
         ReadStatus status = ReadStatus.PENDING;
 
         @Nullable
@@ -95,13 +102,20 @@ final class ChunkCache {
             return ReadStatus.OK;
         }
         Entry entry = findEntry(offset);
-        if (entry == null) {
-            if (entries.size() >= MAX_ENTRY_COUNT) {
-                return ReadStatus.FAILED;
+        if (entry == null && entries.size() >= MAX_ENTRY_COUNT) {
+            return ReadStatus.FAILED;
+        }
+        if (entry == null || entry.status == ReadStatus.PENDING) {
+            int expectedBytes = (int) Math.min(config.chunkBytes(), head.entry().totalBytes());
+            PendingRead read = sink.getRequester().admitRead(reader.storage, offset, expectedBytes, 0);
+            if (read == null) {
+                return ReadStatus.PENDING;
             }
-            readAheadBytes = offset == nextOffset ? readAheadBytes : 0;
-            startLoad(head, offset, /* isReadAhead= */ false);
-            return ReadStatus.PENDING;
+            if (entry == null) {
+                startRequestedLoad(head, offset, read);
+                return ReadStatus.PENDING;
+            }
+            entry.waiters.addRead(read);
         }
         entry.isRequested = true;
         ReadStatus status = entry.status;
@@ -115,6 +129,7 @@ final class ChunkCache {
                     allowOversizedBatch && nextOffset == offset,
                     sink);
             entry.useTimeMs = getTimeMs();
+            entry.isRequested = true;
             withdrawOffer(entry);
             startExpiryTask();
             if (nextOffset < entry.range.endOffset()) {
@@ -123,8 +138,19 @@ final class ChunkCache {
             markConsumed(entry);
             entry = findEntry(nextOffset);
         }
+        reader.storage.readAheadCredit.recordDelivery(maxBytes - remainingBytes);
         readAhead(head, nextOffset);
         return status;
+    }
+
+    private void startRequestedLoad(RemoteHead head, long offset, PendingRead read) {
+        int maxLoadCount = read.isRepeated() ? MAX_LOAD_COUNT : MAX_LOAD_COUNT / 2;
+        if (read.isInternal() || reader.storage.loadCount.get() < maxLoadCount) {
+            readAheadBytes = offset == nextOffset ? readAheadBytes : 0;
+            startLoad(head, offset, /* isReadAhead= */ false).waiters.addRead(read);
+        } else {
+            read.endWait(PendingRead.State.FAILED);
+        }
     }
 
     /** Advances {@link #nextOffset}, and returns the size of the passed batches. */
@@ -187,7 +213,7 @@ final class ChunkCache {
     /** A load briefly takes twice the size of its batches. */
     private long getWindowBytes() {
         long shareBytes = memory.getOptionalCapacity() / 2 / Math.max(1, reader.storage.readingLogCount.get());
-        return Math.min(readAheadBytes, shareBytes);
+        return reader.storage.readAheadCredit.allowsReadAhead() ? Math.min(readAheadBytes, shareBytes) : 0;
     }
 
     /** Starts a load once the window has room for a large request. */
@@ -210,33 +236,42 @@ final class ChunkCache {
         }
         if (missingOffset < head.getEndOffset()
                 && freeBytes > Math.min(config.maxGetBytes(), windowBytes / 2)
-                && entries.size() < MAX_ENTRY_COUNT / 2) {
+                && entries.size() < MAX_ENTRY_COUNT / 2
+                && reader.storage.loadCount.get() < MAX_LOAD_COUNT / 4) {
             startLoad(head, missingOffset, /* isReadAhead= */ true);
         }
     }
 
-    private void startLoad(RemoteHead head, long offset, boolean isReadAhead) {
+    /** Returns the placeholder. */
+    private Entry startLoad(RemoteHead head, long offset, boolean isReadAhead) {
+        reader.storage.loadCount.incrementAndGet();
         Entry placeholder = addEntry(new OffsetRange(offset, offset + 1), null);
         reader.locateNextOffset(
                 head.entry(),
                 lastLocation,
                 offset,
                 location -> {
+                    reader.storage.loadCount.decrementAndGet();
                     if (!isCurrent(placeholder)) {
                         return;
                     }
-                    removeEntry(placeholder);
+                    entries.remove(offset);
                     lastLocation = location;
-                    if (loadChunks(location, offset, isReadAhead && !placeholder.isRequested)) {
+                    if (loadChunks(location, placeholder, isReadAhead && !placeholder.isRequested)) {
                         prefetchFooters(location);
                         readAhead(head, isReadAhead ? nextOffset : offset);
                     }
                 },
-                _ -> completeEntries(List.of(placeholder), ReadStatus.FAILED));
+                _ -> {
+                    reader.storage.loadCount.decrementAndGet();
+                    completeEntries(List.of(placeholder), ReadStatus.FAILED);
+                });
+        return placeholder;
     }
 
     /** Returns false if there is no memory for a read-ahead. */
-    private boolean loadChunks(ObjectReader.Location location, long offset, boolean isReadAhead) {
+    private boolean loadChunks(ObjectReader.Location location, Entry placeholder, boolean isReadAhead) {
+        long offset = placeholder.range.startOffset();
         List<Footer.Chunk> chunks = selectChunks(location, offset);
         boolean isLost = chunks.getFirst().lost() != null;
         long memoryBytes = ObjectReader.measureMemory(chunks);
@@ -251,6 +286,8 @@ final class ChunkCache {
             long startOffset = Math.max(chunk.range().startOffset(), findCachedEnd(offset));
             loading.add(addEntry(new OffsetRange(startOffset, endOffset), chunk));
         }
+        loading.getFirst().isRequested = !isReadAhead;
+        loading.getFirst().waiters.addReads(placeholder.waiters);
         Runnable load = () -> reader.loadChunks(
                 location.entry().key(),
                 chunks,
@@ -261,7 +298,18 @@ final class ChunkCache {
         } else if (isReadAhead) {
             load.run();
         } else {
-            memory.reserveUnits(memoryBytes, reader.loop, load);
+            reader.storage.loadCount.incrementAndGet();
+            memory.reserveUnits(memoryBytes, reader.loop, () -> {
+                reader.storage.loadCount.decrementAndGet();
+                if (loading.stream().anyMatch(entry -> entry.waiters.hasWaitingRead())) {
+                    load.run();
+                } else {
+                    memory.releaseUnits(memoryBytes);
+                    loading.stream().filter(this::isCurrent).forEach(this::removeEntry);
+                    // A requester whose read was refused may wait for these entries.
+                    readListener.run();
+                }
+            });
         }
         return true;
     }
@@ -328,6 +376,7 @@ final class ChunkCache {
     private void completeEntries(List<Entry> completed, ReadStatus status) {
         for (Entry entry : completed) {
             entry.status = status;
+            entry.waiters.completeReads(status == ReadStatus.OK);
             entry.useTimeMs = getTimeMs();
         }
         readListener.run();
@@ -380,16 +429,17 @@ final class ChunkCache {
     private void removeEntry(Entry entry) {
         withdrawOffer(entry);
         entries.remove(entry.range.startOffset());
+        entry.waiters.completeReads(/* isLoaded= */ false);
         if (entry.batches != null) {
+            reader.storage.readAheadCredit.recordWaste(entry.isRequested ? 0 : entry.batches.writerIndex());
             reader.releaseChunk(Objects.requireNonNull(entry.chunk), entry.batches);
             entry.batches = null;
         }
     }
 
     /**
-     * A Fetch that has other records does not wait for a load, and its consumer may return for the chunk at any later
-     * time. So only a shortage removes an unread chunk. One that was read ahead is not idle while the reader keeps
-     * using the chunks before it.
+     * A consumer may return for a chunk at any later time, so only a shortage removes an unread one. One that was read
+     * ahead is not idle while the reader keeps using the chunks before it.
      */
     private void removeExpiredEntries() {
         long retentionMs = memory.hasWaiters() ? MIN_RETENTION_MS : IDLE_TIME_MS;

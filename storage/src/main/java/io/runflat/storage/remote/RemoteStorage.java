@@ -7,6 +7,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.store.ObjectStore;
 import io.runflat.storage.RemoteLog;
 import io.runflat.storage.RemoteLogStore;
+import io.runflat.storage.memory.ReadAheadCredit;
 import io.runflat.storage.segment.BlockBuilder;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -30,6 +31,11 @@ public final class RemoteStorage {
     /** The logs with chunks that are not idle, which get equal shares of {@link #readMemory} for their read-ahead. */
     final AtomicInteger readingLogCount = new AtomicInteger();
 
+    /** The loads that {@link ChunkCache}s have started and that have not ended. */
+    final AtomicInteger loadCount = new AtomicInteger();
+
+    final ReadAheadCredit readAheadCredit;
+
     private final SplittableRandom random;
 
     /** @param workers encode and decode objects */
@@ -45,6 +51,7 @@ public final class RemoteStorage {
         this.workers = workers;
         this.allocator = allocator;
         this.readMemory = new ResourcePool(config.readMemoryBytes());
+        this.readAheadCredit = new ReadAheadCredit(config.readMemoryBytes());
         this.uploadMemory = new ResourcePool(config.uploadMemoryBytes());
         this.footers = new FooterCache(config.footerCacheBytes());
         this.blockBuilders = ThreadLocal.withInitial(() -> new BlockBuilder(config.blockBytes()));

@@ -62,13 +62,18 @@ final class ExtentQueries {
     }
 
     private ReadResult readBatches(SegmentQuery.ReadBatches read) throws IOException {
+        // One read of the requested size would end in a batch, of which the next query would read much again.
+        boolean hasLargeBatches = !segment.isDense() && segment.maxBatchBytes() > read.sizeBytes() / 4;
+        if (hasLargeBatches) {
+            scanner.limitReadBytes(Math.max(read.sizeBytes() / 8, segment.indexIntervalBytes() / 4));
+        }
         if (!seekToBatch(read.offset(), read.positionHint()) || !scanner.loadBatch()) {
             return describeCorruption();
         }
         if (scanner.isAtPlaceholder()) {
             return describePlaceholder();
         }
-        int capacityBytes = chooseChunkBytes(read);
+        int capacityBytes = chooseChunkBytes(read, hasLargeBatches);
         RecordBatches.BatchHandler appender = (buffer, index) -> {
             int sizeBytes = RecordBatches.getSize(buffer, index);
             if (chunk == null) {
@@ -87,9 +92,12 @@ final class ExtentQueries {
         try {
             while (isWhole
                     && !scanner.hasReachedReadLimit()
-                    && scanner.nextBatch(allowsFurtherRead(result.getSizeBytes(), result.getCapacityBytes()))
+                    && scanner.nextBatchWithin(
+                            read.sizeBytes() - result.getSizeBytes(),
+                            hasLargeBatches || allowsFurtherRead(result.getSizeBytes(), result.getCapacityBytes()))
                     && !scanner.isAtPlaceholder()
                     && result.hasSpace(scanner.getBatchBytes())
+                    && result.getSizeBytes() + scanner.getBatchBytes() <= read.sizeBytes()
                     && scanner.loadBatch()) {
                 scanner.visitBatches(read.offset(), appender);
                 endPosition = scanner.getNextPosition();
@@ -165,12 +173,13 @@ final class ExtentQueries {
         return segment.isDense() && sizeBytes < capacityBytes / 2;
     }
 
-    private int chooseChunkBytes(SegmentQuery.ReadBatches read) {
+    private int chooseChunkBytes(SegmentQuery.ReadBatches read, boolean hasLargeBatches) {
         if (segment.isDense() || !scanner.isInline()) {
             return (int) Math.min(read.sizeBytes(), segment.batchBytes());
         }
         long remainingBytes = segment.endPosition() - scanner.getNextPosition() + scanner.getBatchBytes();
-        int windowBytes = scanner.getWindow().capacity() - scanner.getBatchIndex();
+        int windowBytes =
+                hasLargeBatches ? read.sizeBytes() : scanner.getWindow().capacity() - scanner.getBatchIndex();
         return (int) Math.min(Math.min(windowBytes, read.sizeBytes()), remainingBytes);
     }
 

@@ -34,10 +34,14 @@ final class SegmentScanner implements Closeable {
     private final EpochHistory epochs;
     private final ReadBuffer readBuffer;
     private final ReferenceReader referenceReader;
-    private final int maxReadBytes;
     private final @Nullable FileHandle file;
     private final int trailerBytes;
+    private int maxReadBytes;
     private int readBytes;
+
+    /** A larger plain batch is not read. */
+    private int maxLoadedBatchBytes = Integer.MAX_VALUE;
+
     /** Null until the header is read, which only a segment without trailers needs. */
     private @Nullable Boolean foreignFile;
 
@@ -170,6 +174,20 @@ final class SegmentScanner implements Closeable {
         readBytes = segment.hasReferences() ? readBytes : maxReadBytes;
     }
 
+    /** Makes each read take {@code sizeBytes} of the file, or what completes the current batch. */
+    void limitReadBytes(int sizeBytes) {
+        maxReadBytes = Math.min(maxReadBytes, sizeBytes);
+        readBytes = Math.min(readBytes, sizeBytes);
+    }
+
+    /** Like {@link #nextBatch}, but reads no plain batch above {@code maxBytes}. */
+    boolean nextBatchWithin(int maxBytes, boolean allowRead) throws IOException {
+        maxLoadedBatchBytes = segment.hasTrailers() ? maxBytes : Integer.MAX_VALUE;
+        boolean hasBatch = nextBatch(allowRead);
+        maxLoadedBatchBytes = Integer.MAX_VALUE;
+        return hasBatch;
+    }
+
     /** Null if the current batch is in the segment itself. */
     @Nullable
     BatchReference getReference() {
@@ -293,7 +311,7 @@ final class SegmentScanner implements Closeable {
         }
         int size = RecordBatches.getSize(window, toIndex(position));
         if (size < RecordBatches.HEADER_SIZE
-                || size > segment.maxBatchBytes()
+                || size > Math.min(segment.maxBatchBytes(), maxLoadedBatchBytes)
                 || !loadRecord(position, RecordBatches.HEADER_SIZE, size, allowRead)) {
             return false;
         }
@@ -394,10 +412,20 @@ final class SegmentScanner implements Closeable {
             return false;
         }
         if (!isInWindow(position, length) && allowRead && file != null) {
-            windowPosition = Blocks.alignDown(position);
-            long endPosition = Math.min(segment.endPosition(), Math.max(position + length, windowPosition + readBytes));
-            ByteBuffer buffer = readBuffer.prepareBuffer((int) (Blocks.alignUp(endPosition) - windowPosition));
-            readBlocks(file, buffer, windowPosition);
+            long startPosition = Blocks.alignDown(position);
+            long endPosition = Math.min(segment.endPosition(), Math.max(position + length, startPosition + readBytes));
+            ByteBuffer buffer = readBuffer.prepareBuffer((int) (Blocks.alignUp(endPosition) - startPosition));
+            // The blocks that the window already has move to its start.
+            int keptBytes = startPosition < windowPosition
+                    ? 0
+                    : (int) Blocks.alignDown(Math.max(0, windowPosition + window.capacity() - startPosition));
+            if (keptBytes > 0) {
+                buffer.put(window.nioBuffer(toIndex(startPosition), keptBytes));
+            }
+            windowPosition = startPosition;
+            ByteBuffer rest = buffer.slice();
+            readBlocks(file, rest, startPosition + keptBytes);
+            buffer.position(keptBytes + rest.position());
             window = Unpooled.wrappedBuffer(buffer.flip());
             readBytes = (int) Math.min(maxReadBytes, (long) READ_GROWTH_FACTOR * readBytes);
         }
