@@ -11,6 +11,7 @@ import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.config.KafkaServerConfig;
+import io.runflat.kafka.protocol.ResponseElements;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.ClusterImage;
@@ -98,7 +99,8 @@ public final class TopicApis implements ApiFamily {
         var batch = new ControllerBatch<CreateTopicsRequest.Topic, CreateTopicsRequest.Result>(
                 controller, context, request.timeoutMs());
         for (CreatableTopic topic : request.topics()) {
-            CreatableTopicResult result = new CreatableTopicResult().setName(topic.name());
+            CreatableTopicResult result =
+                    ResponseElements.createCreatableTopicResult().setName(topic.name());
             response.topics().add(result);
             ErrorSink errors = (code, message) -> result.setErrorCode(code).setErrorMessage(message);
             if (!context.getPermissions().isCreationAllowed(topic.name())) {
@@ -140,8 +142,9 @@ public final class TopicApis implements ApiFamily {
         List<DeleteTopicState> targets = new ArrayList<>(request.topics());
         request.topicNames().forEach(name -> targets.add(new DeleteTopicState().setName(name)));
         for (DeleteTopicState target : targets) {
-            DeletableTopicResult result =
-                    new DeletableTopicResult().setName(target.name()).setTopicId(target.topicId());
+            DeletableTopicResult result = ResponseElements.createDeletableTopicResult()
+                    .setName(target.name())
+                    .setTopicId(target.topicId());
             ErrorSink errors = (code, message) -> result.setErrorCode(code).setErrorMessage(message);
             TopicReference reference =
                     new TopicReference(Objects.requireNonNullElse(target.name(), ""), target.topicId());

@@ -37,6 +37,9 @@ final class MessageFields {
     private static final ClassValue<List<Method>> ACCESSORS = new ClassValue<>() {
         @Override
         protected List<Method> computeValue(Class<?> type) {
+            if (Message.class.isAssignableFrom(type.getSuperclass())) {
+                return get(type.getSuperclass());
+            }
             return Arrays.stream(type.getDeclaredFields())
                     .filter(field -> (field.getModifiers() & (Modifier.STATIC | Modifier.PRIVATE)) == 0)
                     .map(Field::getName)

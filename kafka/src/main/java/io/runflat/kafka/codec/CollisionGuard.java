@@ -10,11 +10,10 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the time for decoding one request. The codec keeps some arrays in hash tables with linear probing, whose
- * growth beyond 1,000 elements takes time cubic in the number of keys that collide.
+ * Bounds the time for decoding one request, and the keys with one hash code, which would slow the handlers' maps.
+ * {@link KeyScanner} bounds the codec's own tables.
  */
 public final class CollisionGuard {
-    /** Too few for a table to grow. */
     private static final int MAX_INLINE_KEY_COUNT = 512;
 
     private static final int MAX_EQUAL_HASH_COUNT = 256;
@@ -40,10 +39,7 @@ public final class CollisionGuard {
         return new CollisionGuard(null, true);
     }
 
-    /**
-     * Rejects different strings with one hash code at once, and repeated keys. The timeout catches keys that collide
-     * only modulo the size of a table.
-     */
+    /** Rejects different strings with one hash code at once, and repeated keys. */
     public static CollisionGuard createForWorker(short apiKey, Clock clock) {
         boolean hasOnlyKeys = switch (ApiKeys.forId(apiKey)) {
             case PRODUCE,
@@ -59,7 +55,6 @@ public final class CollisionGuard {
         return new CollisionGuard(clock, hasOnlyKeys);
     }
 
-    /** An inline request has too few fields for a table to grow. */
     boolean isInline() {
         return clock == null;
     }

@@ -71,9 +71,7 @@ public final class RequestDecoder {
         }
         RequestReader reader = new RequestReader(frame.nioBuffer().slice(), maxHeapBytes, guard);
         RequestHeaderData header = new RequestHeaderData(reader, api.key().requestHeaderVersion(version));
-        if (!guard.isInline()) {
-            KeyScanner.checkKeys(api.key(), version, reader.buffer());
-        }
+        KeyScanner.checkKeys(api.key(), version, reader.buffer(), maxHeapBytes, guard.isInline());
         ApiMessage body;
         if (isOldCommit) {
             header.setRequestApiVersion(version);

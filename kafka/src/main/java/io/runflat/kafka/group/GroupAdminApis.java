@@ -17,6 +17,7 @@ import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.protocol.ProtocolStrings;
+import io.runflat.kafka.protocol.ResponseElements;
 import io.runflat.metadata.security.AclOperation;
 import java.util.Arrays;
 import java.util.List;
@@ -25,7 +26,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
-import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
@@ -186,7 +186,9 @@ final class GroupAdminApis implements ApiFamily {
                     DeleteGroupsResponseData response = new DeleteGroupsResponseData()
                             .setResults(new DeleteGroupsResponseData.DeletableGroupResultCollection(results.size()));
                     results.forEach((groupId, error) -> response.results()
-                            .add(new DeletableGroupResult().setGroupId(groupId).setErrorCode(toErrorCode(error))));
+                            .add(ResponseElements.createDeletableGroupResult()
+                                    .setGroupId(groupId)
+                                    .setErrorCode(toErrorCode(error))));
                     return response;
                 });
     }

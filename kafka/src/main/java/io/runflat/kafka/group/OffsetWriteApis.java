@@ -14,6 +14,7 @@ import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.protocol.ResponseElements;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
@@ -28,7 +29,6 @@ import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResp
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
-import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 
@@ -151,13 +151,13 @@ final class OffsetWriteApis implements ApiFamily {
         for (var topic : request.topics()) {
             ResolvedTopic resolved =
                     ResolvedTopic.resolveTopic(image, permissions, AclOperation.READ, topic.name(), Uuid.ZERO_UUID);
-            OffsetDeleteResponseTopic result = new OffsetDeleteResponseTopic()
+            OffsetDeleteResponseTopic result = ResponseElements.createOffsetDeleteResponseTopic()
                     .setPartitions(new OffsetDeleteResponseData.OffsetDeleteResponsePartitionCollection(
                             topic.partitions().size()))
                     .setName(topic.name());
             for (var partition : topic.partitions()) {
                 result.partitions()
-                        .add(new OffsetDeleteResponsePartition()
+                        .add(ResponseElements.createOffsetDeleteResponsePartition()
                                 .setPartitionIndex(partition.partitionIndex())
                                 .setErrorCode(resolved.getErrorCode(partition.partitionIndex(), errors)));
             }

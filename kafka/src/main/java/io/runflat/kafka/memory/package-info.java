@@ -18,8 +18,9 @@
  *       for the first SCRAM message, and 256 characters for its nonce. At the limit, the connection closes.
  *   <li>Structure: 65,536 elements in an array; 1,000,000 fields, or 131,072 in Produce; a quarter of the heap. At the
  *       limit, the connection closes.
- *   <li>Decoding: 2 s; 256 names with one hash code; 256 repetitions of one topic, partition index or setting in an
- *       array of a Produce, CreateTopics, AlterConfigs or similar request. At the limit, the connection closes.
+ *   <li>Decoding: 2 s; keys that would cost the hash tables of the codec about 0.7 s; 256 names with one hash code; 256
+ *       repetitions of one topic, partition index or setting in an array of a Produce, CreateTopics, AlterConfigs or
+ *       similar request. At the limit, the connection closes.
  *   <li>String: 32,767 bytes, where a byte that is not UTF-8 counts as three. At the limit, the connection closes.
  *   <li>In flight on a connection: 1,024 requests, 32 MiB of requests, or 1 MiB of unsent responses. One Fetch, and one
  *       request whose response can be far larger than itself. At the limit, the broker stops reading that connection.

@@ -9,10 +9,14 @@ import org.apache.kafka.common.protocol.Writable;
 final class EncodedTopic extends MetadataResponseTopic {
     private final byte[] bytes;
 
-    /** The response's collection hashes {@code name}. */
-    EncodedTopic(String name, byte[] bytes) {
+    EncodedTopic(byte[] bytes) {
         this.bytes = bytes;
-        setName(name);
+    }
+
+    /** See {@link io.runflat.kafka.protocol.ResponseElements}. */
+    @Override
+    public int hashCode() {
+        return System.identityHashCode(this);
     }
 
     @Override

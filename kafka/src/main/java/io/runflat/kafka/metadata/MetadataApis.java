@@ -9,6 +9,7 @@ import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.kafka.memory.ClientMemoryBudget;
 import io.runflat.kafka.protocol.BrokerAddress;
+import io.runflat.kafka.protocol.ResponseElements;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
@@ -184,7 +185,6 @@ public final class MetadataApis implements ApiFamily {
         Function<TopicInfo, MetadataResponseTopic> describeTopic = request.includeTopicAuthorizedOperations()
                 ? describer::describeTopic
                 : topic -> new EncodedTopic(
-                        topic.name(),
                         cache.encodeTopic(topic, describer, context.getListenerName(), context.getVersion()));
         response.setTopics(new MetadataResponseData.MetadataResponseTopicCollection(
                 selectsAllTopics(request, context)
@@ -234,7 +234,7 @@ public final class MetadataApis implements ApiFamily {
     }
 
     private static MetadataResponseTopic describeError(TopicReference topic, Errors error, RequestContext context) {
-        return new MetadataResponseTopic()
+        return ResponseElements.createMetadataResponseTopic()
                 .setErrorCode(error.code())
                 .setName(topic.hasId() && context.getVersion() >= MIN_NULL_NAME_VERSION ? null : topic.name())
                 .setTopicId(topic.id());

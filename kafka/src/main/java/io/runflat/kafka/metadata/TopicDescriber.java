@@ -3,6 +3,7 @@ package io.runflat.kafka.metadata;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.kafka.protocol.BrokerAddress;
+import io.runflat.kafka.protocol.ResponseElements;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
@@ -37,7 +38,7 @@ record TopicDescriber(Map<Integer, List<DirectoryId>> failedDirectoryIds) {
     }
 
     MetadataResponseTopic describeTopic(TopicInfo topic) {
-        return new MetadataResponseTopic()
+        return ResponseElements.createMetadataResponseTopic()
                 .setName(topic.name())
                 .setTopicId(TopicReference.convertToUuid(topic.id()))
                 .setIsInternal(topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME))

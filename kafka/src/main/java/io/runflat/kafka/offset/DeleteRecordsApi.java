@@ -10,6 +10,7 @@ import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.RequestTimeouts;
+import io.runflat.kafka.protocol.ResponseElements;
 import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.security.AclOperation;
@@ -74,13 +75,13 @@ public final class DeleteRecordsApi implements ApiFamily {
         void resolveOffsets() {
             LeaderCalls calls = createCalls(() -> context.getLoop().execute(this::confirmClient));
             for (DeleteRecordsTopic topic : request.topics()) {
-                DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult()
+                DeleteRecordsTopicResult topicResult = ResponseElements.createDeleteRecordsTopicResult()
                         .setPartitions(new DeleteRecordsResponseData.DeleteRecordsPartitionResultCollection(
                                 topic.partitions().size()))
                         .setName(topic.name());
                 response.topics().add(topicResult);
                 for (DeleteRecordsPartition partition : topic.partitions()) {
-                    DeleteRecordsPartitionResult result = new DeleteRecordsPartitionResult()
+                    DeleteRecordsPartitionResult result = ResponseElements.createDeleteRecordsPartitionResult()
                             .setPartitionIndex(partition.partitionIndex())
                             .setLowWatermark(-1);
                     topicResult.partitions().add(result);

@@ -7,6 +7,7 @@ import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.kafka.protocol.RequestTimeouts;
+import io.runflat.kafka.protocol.ResponseElements;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.AclOperation;
@@ -53,7 +54,8 @@ public final class EpochEndApi implements ApiFamily {
         LeaderCalls calls = new LeaderCalls(
                 shards, context.getPermissions(), AclOperation.DESCRIBE, () -> context.sendResponse(response));
         for (OffsetForLeaderTopic topic : request.topics()) {
-            OffsetForLeaderTopicResult topicResult = new OffsetForLeaderTopicResult().setTopic(topic.topic());
+            OffsetForLeaderTopicResult topicResult =
+                    ResponseElements.createOffsetForLeaderTopicResult().setTopic(topic.topic());
             response.topics().add(topicResult);
             for (OffsetForLeaderPartition partition : topic.partitions()) {
                 EpochEndOffset result = new EpochEndOffset().setPartition(partition.partition());

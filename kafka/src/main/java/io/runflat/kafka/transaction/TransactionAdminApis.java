@@ -12,6 +12,7 @@ import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.group.GroupErrors;
 import io.runflat.kafka.group.MultiGroupRequest;
+import io.runflat.kafka.protocol.ResponseElements;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.AclOperation;
@@ -23,7 +24,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData;
-import org.apache.kafka.common.message.DescribeTransactionsResponseData.TopicData;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -100,8 +100,9 @@ final class TransactionAdminApis implements ApiFamily {
                         .add(partitionId.index());
             }
         }
-        indexesByTopic.forEach((name, indexes) ->
-                description.topics().add(new TopicData().setTopic(name).setPartitions(indexes)));
+        indexesByTopic.forEach((name, indexes) -> description
+                .topics()
+                .add(ResponseElements.createTransactionTopic().setTopic(name).setPartitions(indexes)));
         return description
                 .setTransactionState(entry.state().getProtocolName())
                 .setTransactionTimeoutMs(entry.timeoutMs())

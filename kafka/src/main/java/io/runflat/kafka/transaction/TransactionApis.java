@@ -13,11 +13,13 @@ import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.group.GroupErrors;
 import io.runflat.kafka.group.ResolvedTopic;
+import io.runflat.kafka.protocol.ResponseElements;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,7 +32,6 @@ import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
-import org.apache.kafka.common.message.AddPartitionsToTxnResponseData.AddPartitionsToTxnPartitionResult;
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData.AddPartitionsToTxnTopicResult;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
@@ -71,7 +72,7 @@ public final class TransactionApis implements ApiFamily {
                 0,
                 3,
                 AddPartitionsToTxnRequestData.class,
-                AccessRule.requireTransactionalIdWrite(AddPartitionsToTxnRequestData::v3AndBelowTransactionalId),
+                AccessRule.checkInHandler(),
                 this::addPartitions);
         registry.registerApi(
                 ApiKeys.ADD_OFFSETS_TO_TXN,
@@ -119,6 +120,15 @@ public final class TransactionApis implements ApiFamily {
     private void addPartitions(AddPartitionsToTxnRequestData request, RequestContext context) {
         ClusterImage image = shards.getImage();
         Permissions permissions = context.getPermissions();
+        // The codec's own rejection would hash the client's keys.
+        if (!permissions.isAllowedOnTransactionalId(AclOperation.WRITE, request.v3AndBelowTransactionalId())) {
+            Errors denial = Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+            context.sendResponse(createAddResponse(
+                    request,
+                    Collections.nCopies(request.v3AndBelowTopics().size(), new ResolvedTopic(null, denial)),
+                    denial));
+            return;
+        }
         Set<PartitionId> partitionIds = new LinkedHashSet<>();
         List<ResolvedTopic> topics = new ArrayList<>();
         boolean isValid = true;
@@ -160,12 +170,12 @@ public final class TransactionApis implements ApiFamily {
         Iterator<ResolvedTopic> resolvedTopics = topics.iterator();
         for (var topic : request.v3AndBelowTopics()) {
             ResolvedTopic resolved = resolvedTopics.next();
-            AddPartitionsToTxnTopicResult result = new AddPartitionsToTxnTopicResult().setName(topic.name());
-            // The collection is a hash table, which repeated keys would make quadratic.
+            AddPartitionsToTxnTopicResult result =
+                    ResponseElements.createAddPartitionsToTxnTopicResult().setName(topic.name());
             for (int index : new LinkedHashSet<>(topic.partitions())) {
                 Errors partitionError = resolved.findPartitionId(index) == null ? resolved.missingError() : error;
                 result.resultsByPartition()
-                        .add(new AddPartitionsToTxnPartitionResult()
+                        .add(ResponseElements.createAddPartitionsToTxnPartitionResult()
                                 .setPartitionIndex(index)
                                 .setPartitionErrorCode(partitionError.code()));
             }
