@@ -58,12 +58,14 @@ class HandoverOrderIT {
         cluster.close();
     }
 
+    /** Without retries, any rejection or lost response would fail a send. */
     @Test
     void javaProducerKeepsItsOrder() throws Exception {
         checkOrder("java", () -> {
             AtomicInteger failedCount = new AtomicInteger();
             int sentCount = 0;
-            try (KafkaProducer<String, String> producer = clients.createProducer(Map.of("acks", "1", "linger.ms", 0))) {
+            try (KafkaProducer<String, String> producer =
+                    clients.createProducer(Map.of("acks", "1", "linger.ms", 0, "retries", 0))) {
                 for (; !Files.exists(getStopFile("java")); sentCount++) {
                     var _ = producer.send(
                             new ProducerRecord<>("java", sentCount / 4 % PARTITION_COUNT, null, "" + sentCount),

@@ -4,15 +4,15 @@ import static io.runflat.kafka.TestBatches.createBatch;
 import static io.runflat.kafka.TestRequests.createProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.replication.ClientActivity;
+import io.runflat.common.TopicId;
 import java.util.Arrays;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class InputBarrierTest extends ProduceFixture {
     private static final int NOT_REACHED = -1;
+    private static final TopicId OTHER_TOPIC_ID = new TopicId(77, 5);
     private static final int MAX_REQUEST_COUNT = 1_024;
 
     @BeforeEach
@@ -24,7 +24,7 @@ class InputBarrierTest extends ProduceFixture {
     void waitsForABatchThatIsBeingValidated() {
         broker.decompressionLoop.setStalled(true);
         client.sendRequest(createProduce(topic, createBatch(3 << 20)), 13);
-        AtomicInteger result = startBarrier(Set.of());
+        AtomicInteger result = startBarrier(topic.id());
         broker.scheduler.runForMs(1_000);
         assertThat(result).hasValue(NOT_REACHED);
 
@@ -34,13 +34,13 @@ class InputBarrierTest extends ProduceFixture {
     }
 
     @Test
-    void waitsForABlockedConnectionOnlyIfItIsAProducerOfThePartition() {
+    void waitsForABlockedConnectionOnlyIfItIsAProducerOfTheTopic() {
         partition.autoCommit = false;
         for (int index = 0; index < MAX_REQUEST_COUNT + 10; index++) {
             client.sendRequest(createProduce(topic, createBatch(1)), 13);
         }
-        AtomicInteger otherResult = startBarrier(Set.of());
-        AtomicInteger result = startBarrier(Set.of(partition.lastClient));
+        AtomicInteger otherResult = startBarrier(OTHER_TOPIC_ID);
+        AtomicInteger result = startBarrier(topic.id());
         broker.scheduler.runForMs(1_000);
         assertThat(otherResult).hasValue(1 + MAX_REQUEST_COUNT);
         assertThat(result).hasValue(NOT_REACHED);
@@ -48,6 +48,39 @@ class InputBarrierTest extends ProduceFixture {
         partition.commitBatches();
         broker.scheduler.runForMs(100);
         assertThat(result).hasValue(1 + MAX_REQUEST_COUNT + 10);
+    }
+
+    /** Held batches may occupy the memory, or the requests in flight, for which the connection waits. */
+    @Test
+    void skipsABlockedProducerWhileAFlushOfThisBrokerIsStalled() {
+        partition.autoCommit = false;
+        for (int index = 0; index < MAX_REQUEST_COUNT + 10; index++) {
+            client.sendRequest(createProduce(topic, createBatch(1)), 13);
+        }
+        broker.scheduler.runForMs(100);
+        AtomicInteger result = startBarrier(topic.id());
+        broker.scheduler.runForMs(1_000);
+        broker.clientInput.recordStalledFlush();
+        broker.scheduler.runForMs(50);
+        assertThat(result).hasValue(1 + MAX_REQUEST_COUNT);
+
+        partition.commitBatches();
+        broker.scheduler.runForMs(100);
+        assertThat(partition.batches).hasSize(1 + MAX_REQUEST_COUNT + 10);
+    }
+
+    @Test
+    void queriesShareOneScanOfTheConnections() {
+        long timeMs = getNowMs();
+        long startCount = broker.scheduler.getEventCount();
+        for (int index = 0; index < 100_000; index++) {
+            assertThat(broker.clientInput.hasDispatchedInput(topic.id(), timeMs))
+                    .isFalse();
+        }
+        broker.scheduler.runForMs(100);
+
+        assertThat(broker.clientInput.hasDispatchedInput(topic.id(), timeMs)).isTrue();
+        assertThat(broker.scheduler.getEventCount() - startCount).isLessThan(1_000);
     }
 
     /** The held batch may wait for the broker that has requested this barrier. */
@@ -62,7 +95,7 @@ class InputBarrierTest extends ProduceFixture {
         broker.scheduler.runForMs(500);
         assertThat(partition.batches).hasSize(3);
 
-        AtomicInteger result = startBarrier(Set.of(partition.lastClient));
+        AtomicInteger result = startBarrier(topic.id());
         broker.scheduler.runForMs(100);
 
         assertThat(result).hasValue(4);
@@ -71,16 +104,28 @@ class InputBarrierTest extends ProduceFixture {
     @Test
     void doesNotWaitForTheRestOfARequest() {
         client.sendBytes(Arrays.copyOf(client.encodeRequest(createProduce(topic, createBatch(2)), 13), 30));
-        AtomicInteger result = startBarrier(Set.of(partition.lastClient));
+        AtomicInteger result = startBarrier(topic.id());
         broker.scheduler.runForMs(60);
 
         assertThat(result).hasValue(1);
     }
 
     /** The result is set to the partition's batch count when the barrier is reached. */
-    private AtomicInteger startBarrier(Set<ClientActivity> producers) {
+    private AtomicInteger startBarrier(TopicId topicId) {
         AtomicInteger result = new AtomicInteger(NOT_REACHED);
-        broker.clientInput.runAfterInput(producers, () -> result.set(partition.batches.size()));
+        pollBarrier(topicId, getNowMs(), result);
         return result;
+    }
+
+    private void pollBarrier(TopicId topicId, long timeMs, AtomicInteger result) {
+        if (broker.clientInput.hasDispatchedInput(topicId, timeMs)) {
+            result.set(partition.batches.size());
+        } else {
+            broker.scheduler.scheduleMs(1, () -> pollBarrier(topicId, timeMs, result));
+        }
+    }
+
+    private long getNowMs() {
+        return broker.decompressionLoop.getClock().getMonotonicMs();
     }
 }

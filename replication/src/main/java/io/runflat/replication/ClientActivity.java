@@ -21,6 +21,7 @@ public final class ClientActivity {
 
     private volatile long openTimeMs;
     private volatile int forwardedTimeoutMs;
+    private volatile boolean closeRequested;
     private volatile boolean outputClosed;
     private final AtomicLong lastCommittedArrivalMs = new AtomicLong(Long.MIN_VALUE);
     private volatile boolean closed;
@@ -74,6 +75,15 @@ public final class ClientActivity {
 
     public int getForwardedTimeoutMs() {
         return forwardedTimeoutMs;
+    }
+
+    /** Has the connection closed after its pending responses. Any shard calls it. */
+    public void requestClose() {
+        closeRequested = true;
+    }
+
+    public boolean isCloseRequested() {
+        return closeRequested;
     }
 
     /** The broker has closed its end. The client reacts by closing its own and retrying all pending batches. */

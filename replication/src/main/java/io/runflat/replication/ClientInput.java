@@ -1,17 +1,20 @@
 package io.runflat.replication;
 
-import java.util.Set;
+import io.runflat.common.TopicId;
 
 /** The requests that have reached the sockets of a broker, but not its partitions. Thread-safe. */
 @FunctionalInterface
 public interface ClientInput {
-    /** Below the clients' request timeouts. */
-    long TIMEOUT_MS = 20_000;
+    /**
+     * Returns whether the topic's batches without a producer ID that arrived before the monotonic {@code timeMs} have
+     * been passed to their partitions. The caller repeats the call until then. A blocked connection is skipped unless
+     * it has sent such a batch before. Its requests then have a lower {@link AppendOrigin#minArrivalTimeMs}.
+     */
+    boolean hasDispatchedInput(TopicId topicId, long timeMs);
 
     /**
-     * Runs {@code action}, on any thread, once the batches that have arrived by now have been passed to their
-     * partitions, or after {@link #TIMEOUT_MS}. A connection that waits for a limit or a quota counts only if it is
-     * among {@code producers}.
+     * Reports that this broker has held batches for another one's input for long. They may occupy the memory for which
+     * its own input waits. While the calls continue, all connections that wait for a limit are therefore skipped.
      */
-    void runAfterInput(Set<ClientActivity> producers, Runnable action);
+    default void recordStalledFlush() {}
 }

@@ -54,6 +54,7 @@ public final class RejectionHistory {
     private int orderedBatchCount;
     private final IntConsumer countListener;
     private int reportedCount;
+    private @Nullable OrderedPartitions orderedPartitions;
 
     public RejectionHistory() {
         this(_ -> {});
@@ -62,6 +63,14 @@ public final class RejectionHistory {
     /** {@code countListener} receives each change of the number of rejections. */
     public RejectionHistory(IntConsumer countListener) {
         this.countListener = countListener;
+    }
+
+    /** The other state of the same connection and shard. */
+    public OrderedPartitions getOrderedPartitions() {
+        if (orderedPartitions == null) {
+            orderedPartitions = new OrderedPartitions();
+        }
+        return orderedPartitions;
     }
 
     public boolean isEmpty() {

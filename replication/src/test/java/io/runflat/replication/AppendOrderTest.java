@@ -141,19 +141,29 @@ class AppendOrderTest {
     @Test
     void forwardedBatchThatWasTruncatedIsNotADuplicate() {
         useReversingClients();
+        cluster.replicas = List.of(1, 2, 3, 4);
+        cluster.commitIsr(1, 2, 3, 4);
+        cluster.waitForCatchUp(4);
+        cluster.electLeader(4, List.of(1, 2, 3, 4));
+        cluster.replicas = List.of(1, 2, 3);
         cluster.electLeader(2, List.of(1, 2, 3));
         cluster.scheduler.runForMs(200);
         List.of(1, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(true));
         // Broker 4 has no replica, so it can miss an election.
         AppendResult result = cluster.getBroker(4).redirectBatch(createBatch(1), 1);
-        cluster.scheduler.runForMs(50);
-        assertThat(cluster.getBroker(2).getLog().getEndOffset()).isEqualTo(1);
+        cluster.waitUntil(() -> cluster.getBroker(2).getLog().getEndOffset() == 1);
+        cluster.scheduler.runForMs(10);
         for (int id : List.of(1, 3)) {
             cluster.getBroker(id).crash();
             cluster.getBroker(id).start();
         }
         cluster.getBroker(4).process.pause();
+        List.of(1, 3)
+                .forEach(
+                        id -> cluster.network.blockLink(cluster.getBroker(2).endpoint, cluster.getBroker(id).endpoint));
+        cluster.publishImage();
         cluster.electLeader(3, List.of(1, 2, 3));
+        cluster.network.unblockAllLinks();
         cluster.commitValues(100);
         cluster.electLeader(2, List.of(1, 2, 3));
         cluster.getBroker(4).process.resume();

@@ -10,7 +10,11 @@ import io.runflat.replication.protocol.ForwardingMessages;
 import io.runflat.replication.protocol.ForwardingMessages.Announcement;
 import io.runflat.replication.protocol.ForwardingMessages.Append;
 import io.runflat.replication.protocol.ForwardingMessages.Flush;
+import io.runflat.replication.protocol.ForwardingMessages.FormerLeader;
+import io.runflat.replication.protocol.ForwardingMessages.History;
+import io.runflat.replication.protocol.ForwardingMessages.HistoryQuery;
 import io.runflat.replication.protocol.ForwardingMessages.Message;
+import io.runflat.replication.protocol.ForwardingMessages.Preparation;
 import io.runflat.replication.protocol.ForwardingMessages.Probe;
 import io.runflat.replication.protocol.ForwardingMessages.Result;
 import io.runflat.replication.protocol.ForwardingMessages.Status;
@@ -42,7 +46,9 @@ class ForwardingFuzzTest extends FuzzTest {
                                 0,
                                 1_000,
                                 false,
-                                false),
+                                false,
+                                Append.NO_INGRESS_EPOCH,
+                                true),
                         new Append(
                                 2,
                                 1,
@@ -54,10 +60,15 @@ class ForwardingFuzzTest extends FuzzTest {
                                 0,
                                 1_000,
                                 true,
+                                false,
+                                cluster.leaderEpoch,
                                 false),
                         new Announcement(3, TestCluster.PARTITION_ID, List.of(1, 2, 3)),
                         new Result(4, Status.APPENDED),
-                        new Flush(5, TestCluster.PARTITION_ID, cluster.leaderEpoch))
+                        new Flush(5, TestCluster.PARTITION_ID, cluster.leaderEpoch),
+                        new Preparation(6, TestCluster.PARTITION_ID, 0),
+                        new HistoryQuery(7, TestCluster.PARTITION_ID, cluster.leaderEpoch),
+                        new History(8, 1, List.of(new FormerLeader(2, 0, 1_000))))
                 .map(message -> {
                     ByteBuf bytes = message.writeTo(Unpooled.buffer());
                     if (message instanceof Append) {

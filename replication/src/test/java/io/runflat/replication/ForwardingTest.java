@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordBatches;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.security.AclSet;
 import io.runflat.metadata.security.SecurityImage;
@@ -85,17 +86,12 @@ class ForwardingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1,false", "1,true", "2,false", "3,false", "3,true"})
-    void uncommittedBatchesAreStoredOnceByTheNextLeader(int nextLeaderId, boolean isLeaderLost) {
-        setFollowerDisksStalled(true);
-        List<AppendResult> results = new ArrayList<>(forwardValues(1, 2));
-        cluster.scheduler.runForMs(100);
-        assertThat(leader.getLog().getEndOffset()).isEqualTo(2);
-        if (isLeaderLost) {
-            leader.crash();
-        }
+    @ValueSource(ints = {1, 2, 3})
+    void uncommittedBatchesAreStoredOnceByTheNextLeader(int nextLeaderId) {
+        List<AppendResult> results = forwardUncommittedValues();
         results.addAll(forwardValues(3));
-        cluster.electLeader(nextLeaderId, isLeaderLost ? List.of(1, 3) : List.of(1, 2, 3));
+        startQuorumElection();
+        cluster.electLeader(nextLeaderId, List.of(1, 2, 3));
         results.addAll(forwardValues(4));
         setFollowerDisksStalled(false);
 
@@ -105,16 +101,38 @@ class ForwardingTest {
         assertThat(cluster.getBroker(nextLeaderId).readCommitted()).containsExactly(1L, 2L, 3L, 4L);
     }
 
+    /** The lost leader may have fenced the forwarder, so the next one appends none of its batches. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void onlyStoredBatchesAreAcknowledgedAfterTheLossOfTheirLeader(int nextLeaderId) {
+        List<AppendResult> results = forwardUncommittedValues();
+        leader.crash();
+        results.addAll(forwardValues(3));
+        cluster.electLeader(nextLeaderId, List.of(1, 3));
+        results.addAll(forwardValues(4));
+        setFollowerDisksStalled(false);
+
+        assertThat(results)
+                .map(result -> cluster.waitForResult(result).baseOffset)
+                .containsExactly(0L, 1L, -1L, -1L);
+        assertThat(cluster.getBroker(nextLeaderId).readCommitted()).containsExactly(1L, 2L);
+    }
+
     @Test
     void batchThatTheNextLeaderLacksIsAppendedAgain() {
-        leader.process.pause();
+        TestBroker nextLeader = cluster.getBroker(3);
+        formerLeader.setDiskStalled(true);
+        cluster.network.blockLink(leader.endpoint, nextLeader.endpoint);
         AppendResult result = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
-        cluster.electLeader(3, List.of(1, 3));
+        cluster.waitUntil(() -> leader.getLog().getEndOffset() == 1);
+        cluster.electLeader(3, List.of(1, 2, 3));
+        assertThat(nextLeader.getLog().getEndOffset()).isZero();
+        cluster.network.unblockAllLinks();
+        formerLeader.setDiskStalled(false);
 
         assertThat(cluster.waitForResult(result).baseOffset).isZero();
-        leader.process.resume();
         cluster.scheduler.runForMs(1_000);
-        assertThat(cluster.getBroker(3).readCommitted()).containsExactly(1L);
+        assertThat(nextLeader.readCommitted()).containsExactly(1L);
     }
 
     @Test
@@ -133,20 +151,26 @@ class ForwardingTest {
         assertThat(result.error).isEqualTo(PartitionError.REQUEST_TIMED_OUT);
     }
 
-    /** Only broker 3 replicates the batch from broker 2, and it misses the epoch in which broker 1 appends it. */
+    /** Only broker 3 replicates the batch from broker 2, and it misses the epoch in which broker 4 appends it. */
     @Test
     void batchIsNotAppendedAgainByALeaderThatHasItAtAnEarlierPosition() {
         TestBroker lastLeader = cluster.getBroker(3);
-        cluster.getBroker(4).clientsReverseRetries = true;
-        cluster.network.blockLink(leader.endpoint, formerLeader.endpoint);
-        AppendResult result = cluster.getBroker(4).redirectBatch(batch.copy(), CONNECTION_ID);
+        TestBroker secondLeader = cluster.getBroker(4);
+        cluster.replicas = List.of(2, 3, 4);
+        cluster.commitIsr(2, 3, 4);
+        cluster.waitForCatchUp(4);
+        cluster.network.blockLink(leader.endpoint, secondLeader.endpoint);
+        leader.setDiskStalled(true);
+        AppendResult result = formerLeader.redirectBatch(batch.copy(), CONNECTION_ID);
         cluster.waitUntil(() -> lastLeader.getLog().getEndOffset() == 1);
-        cluster.network.blockLink(formerLeader.endpoint, lastLeader.endpoint);
-        cluster.electLeader(1, List.of(1, 2, 3));
-        cluster.waitUntil(() -> formerLeader.getLog().getEndOffset() == 1);
+        cluster.network.blockLink(secondLeader.endpoint, lastLeader.endpoint);
+        cluster.electLeader(4, List.of(2, 3, 4));
+        cluster.network.unblockLink(leader.endpoint, secondLeader.endpoint);
+        cluster.waitUntil(() -> secondLeader.getLog().getEndOffset() == 1);
         cluster.scheduler.runForMs(50);
-        formerLeader.crash();
-        cluster.electLeader(3, List.of(2, 3));
+        cluster.electLeader(3, List.of(2, 3, 4));
+        cluster.network.unblockAllLinks();
+        leader.setDiskStalled(false);
         cluster.waitForResult(result);
         cluster.scheduler.runForMs(1_000);
 
@@ -393,8 +417,10 @@ class ForwardingTest {
         cluster.scheduler.runForMs(200);
         AppendResult first = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
         cluster.scheduler.runForMs(30);
+        startQuorumElection();
         cluster.electLeader(1, List.of(1, 3));
         AppendResult second = formerLeader.appendFromClient(2, CONNECTION_ID);
+        leader.process.resume();
 
         assertThat(cluster.waitForResult(first).baseOffset).isEqualTo(1);
         assertThat(cluster.waitForResult(second).baseOffset).isEqualTo(2);
@@ -524,6 +550,18 @@ class ForwardingTest {
                 .map(result -> cluster.waitForResult(result).baseOffset)
                 .containsExactly(2L, 1L, 0L);
         assertThat(broker.readCommitted()).containsExactly(1L, 2L, 3L);
+    }
+
+    private void startQuorumElection() {
+        cluster.electLeader(PartitionInfo.NO_BROKER, List.of(1, 2, 3));
+    }
+
+    private List<AppendResult> forwardUncommittedValues() {
+        setFollowerDisksStalled(true);
+        List<AppendResult> results = new ArrayList<>(forwardValues(1, 2));
+        cluster.scheduler.runForMs(100);
+        assertThat(leader.getLog().getEndOffset()).isEqualTo(2);
+        return results;
     }
 
     private AppendResult appendUncommittedBatch() {

@@ -3,12 +3,17 @@ package io.runflat.replication;
 import static io.runflat.common.RecordBatches.NO_PRODUCER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.TopicId;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.replication.TestBroker.AppendResult;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client without idempotence sends batch 1 to broker 1, and batch 2 to its successor. */
@@ -18,8 +23,7 @@ class HandoverBarrierTest {
     private final TestCluster cluster = new TestCluster();
     private final TestBroker formerLeader = cluster.getBroker(1);
     private final TestBroker leader = cluster.getBroker(2);
-    private final List<Runnable> inputActions = new ArrayList<>();
-    private Set<ClientActivity> awaitedProducers = Set.of();
+    private long delayStartMs;
 
     @BeforeEach
     void sendFirstBatch() {
@@ -34,7 +38,6 @@ class HandoverBarrierTest {
         delayInput();
         AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
         cluster.scheduler.runForMs(3_000);
-        assertThat(awaitedProducers).containsExactly(formerLeader.getClient(CONNECTION_ID));
         readFirstBatch();
 
         assertThat(cluster.waitForResult(second).baseOffset).isEqualTo(2);
@@ -70,38 +73,228 @@ class HandoverBarrierTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A re-elected leader treats its unread input as later than the batches that its successor holds",
-            withExceptions = AssertionError.class)
     void unreadInputOfAReelectedLeaderPrecedesTheBatchesThatItsSuccessorHolds() {
         electLeader(2);
         delayInput();
         AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
         cluster.scheduler.runForMs(500);
-        cluster.electLeader(1, List.of(1, 2, 3));
-        cluster.scheduler.runForMs(500);
-        readFirstBatch();
-        cluster.waitForResult(second);
-        cluster.scheduler.runForMs(1_000);
+        requestHandover(1);
+        cluster.scheduler.runForMs(7_000);
+        assertThat(cluster.proposals).extracting(Proposal::action).containsOnly(Action.EXTEND_HANDOVER);
+        AppendResult first = readFirstBatch();
+        completeHandover();
+        AppendResult third = formerLeader.appendFromClient(3, CONNECTION_ID);
 
-        assertThat(formerLeader.readCommitted()).containsExactly(0L, 1L, 2L);
+        assertAcknowledged(first, second, third);
+        assertThat(formerLeader.readCommitted()).containsExactly(0L, 1L, 2L, 3L);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A broker that has not applied its own election forwards without a barrier",
-            withExceptions = AssertionError.class)
-    void firstBatchWaitsOnABrokerThatHasSkippedItsOwnElection() {
+    void unreadInputOfAnUnpreparedLeaderIsRejected() {
+        electLeader(2);
+        delayInput();
+        AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
+        cluster.scheduler.runForMs(500);
+        cluster.electLeader(1, List.of(1, 2, 3));
+        cluster.scheduler.runForMs(1_500);
+
+        assertRejected(readFirstBatch());
+        assertAcknowledged(second);
+        assertThat(formerLeader.readCommitted()).containsExactly(0L, 2L);
+        assertThat(formerLeader.getClient(CONNECTION_ID).isCloseRequested()).isTrue();
+    }
+
+    /** The client changes from broker 1 to broker 2 while the leadership returns. */
+    @Test
+    void batchThatWaitsForTheElectionIsRejectedIfALaterOneHasReachedThePredecessor() {
+        electLeader(2);
+        requestHandover(1);
+        cluster.waitUntil(this::isHandoverProposed);
+        AppendResult first = formerLeader.appendFromClient(1, CONNECTION_ID);
+        cluster.scheduler.runForMs(10);
+        AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
+        cluster.scheduler.runForMs(10);
+        completeHandover();
+
+        assertRejected(first);
+        assertAcknowledged(second);
+        assertThat(formerLeader.readCommitted()).containsExactly(0L, 2L);
+    }
+
+    /** The client changes to broker 2 just before the leadership returns, and stays there. */
+    @Test
+    void batchThatHasWaitedForTheElectionDoesNotExemptItsSuccessorFromTheFlush() {
+        electLeader(2);
+        requestHandover(1);
+        cluster.waitUntil(this::isHandoverProposed);
+        AppendResult first = formerLeader.appendFromClient(1, CONNECTION_ID);
+        cluster.scheduler.runForMs(10);
+        completeHandover();
+        assertAcknowledged(first);
+        AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
+        AppendResult third = formerLeader.appendFromClient(3, CONNECTION_ID);
+
+        assertAcknowledged(second, third);
+        assertThat(formerLeader.readCommitted()).containsExactly(0L, 1L, 2L, 3L);
+    }
+
+    @Test
+    void batchThatPrecedesItsBrokersImageOfTheElectionFollowsThoseOfThePredecessor() {
+        electLeader(2);
+        assertAcknowledged(leader.appendFromClient(1, CONNECTION_ID));
+        requestHandover(1);
+        cluster.waitUntil(this::isHandoverProposed);
+        AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
+        cluster.electLeader(1, List.of(1, 2, 3), 2, 3);
+        AppendResult third = formerLeader.appendFromClient(3, CONNECTION_ID);
+        cluster.scheduler.runForMs(200);
+        cluster.publishImage();
+
+        assertAcknowledged(second, third);
+        assertThat(formerLeader.readCommitted()).containsExactly(0L, 1L, 2L, 3L);
+    }
+
+    @Test
+    void brokerThatHasSkippedItsOwnElectionForwardsNothing() {
         delayInput();
         cluster.electLeader(2, List.of(1, 2, 3), 1, 3);
         electLeader(3);
         AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
         cluster.scheduler.runForMs(500);
-        readFirstBatch();
-        cluster.waitForResult(second);
-        cluster.scheduler.runForMs(500);
 
-        assertThat(cluster.getBroker(3).readCommitted()).containsExactly(0L, 1L, 2L);
+        assertRejected(readFirstBatch());
+        assertRejected(second);
+        assertThat(cluster.getBroker(3).readCommitted()).containsExactly(0L);
+    }
+
+    @Test
+    void brokerThatHasSkippedItsOwnElectionAcceptsOnlyNewConnectionsAfterItsNextOne() {
+        var _ = leader.getClient(CONNECTION_ID);
+        cluster.electLeader(2, List.of(1, 2, 3), 1, 3);
+        electLeader(3);
+        assertAcknowledged(cluster.getBroker(3).appendFromClient(2, CONNECTION_ID));
+        electLeader(2);
+
+        assertRejected(leader.appendFromClient(1, CONNECTION_ID));
+        assertAcknowledged(leader.appendFromClient(3, CONNECTION_ID + 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void batchOfABrokerThatHasMissedAFlushIsRejectedByEveryLaterLeader(boolean movesAgain) {
+        storeSecondBatchWithoutFlush();
+        if (movesAgain) {
+            electLeader(3);
+        }
+
+        assertRejected(formerLeader.appendFromClient(1, CONNECTION_ID));
+        assertThat(cluster.getBroker(cluster.leader).readCommitted()).containsExactly(0L, 2L);
+    }
+
+    @Test
+    void fenceOutlastsTheCrashOfItsLeader() {
+        storeSecondBatchWithoutFlush();
+        leader.crash();
+        cluster.electLeader(3, List.of(1, 3));
+
+        assertRejected(formerLeader.appendFromClient(1, CONNECTION_ID));
+        assertThat(cluster.getBroker(3).readCommitted()).containsExactly(0L, 2L);
+    }
+
+    @Test
+    void reelectedBrokerThatHasMissedAFlushAcceptsOnlyNewConnections() {
+        storeSecondBatchWithoutFlush();
+        requestHandover(1);
+        completeHandover();
+
+        assertRejected(formerLeader.appendFromClient(1, CONNECTION_ID));
+        assertThat(formerLeader.getClient(CONNECTION_ID).isCloseRequested()).isTrue();
+        assertAcknowledged(formerLeader.appendFromClient(3, CONNECTION_ID + 1));
+        assertThat(formerLeader.readCommitted()).containsExactly(0L, 2L, 3L);
+    }
+
+    @Test
+    void inputThatAFlushHasSkippedIsRejected() {
+        electLeader(2);
+        assertAcknowledged(leader.appendFromClient(2, CONNECTION_ID));
+        formerLeader.readDelayMs = 500;
+
+        assertRejected(formerLeader.appendFromClient(1, CONNECTION_ID));
+        assertThat(leader.readCommitted()).containsExactly(0L, 2L);
+    }
+
+    @Test
+    void earlierFormerLeaderStillForwardsAfterItsSuccessorHasStopped() {
+        electLeader(2);
+        electLeader(3);
+        leader.crash();
+        cluster.commitIsr(1, 3);
+
+        assertAcknowledged(formerLeader.appendFromClient(1, CONNECTION_ID));
+    }
+
+    @Test
+    void formerLeaderIsNeitherFlushedNorAcceptedAfterTenMinutes() {
+        electLeader(2);
+        cluster.scheduler.runForMs(600_000);
+        AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
+        cluster.scheduler.runForMs(50);
+
+        assertThat(second.baseOffset).isEqualTo(1);
+        assertRejected(formerLeader.appendFromClient(1, CONNECTION_ID));
+    }
+
+    /** Each leader holds a batch for a flush of the other, which is elected before it answers. */
+    @Test
+    void flushesOfAlternatingLeadersDoNotWaitForEachOther() {
+        List<AppendResult> results = new ArrayList<>();
+        for (int value = 1; value <= 6; value++) {
+            TestBroker target = value % 2 == 0 ? formerLeader : leader;
+            requestHandover(target.id);
+            completeHandover();
+            results.add(target.appendFromClient(value, CONNECTION_ID));
+            cluster.scheduler.runForMs(105);
+        }
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(results).extracting(result -> result.baseOffset).containsExactly(1L, 2L, 3L, 4L, 5L, 6L);
+    }
+
+    @Test
+    void flushThatWaitsLongIsReportedToTheInput() {
+        AtomicInteger reportCount = new AtomicInteger();
+        leader.setClientInput(new ClientInput() {
+            @Override
+            public boolean hasDispatchedInput(TopicId topicId, long timeMs) {
+                return true;
+            }
+
+            @Override
+            public void recordStalledFlush() {
+                reportCount.incrementAndGet();
+            }
+        });
+        electLeader(2);
+        delayInput();
+        leader.appendFromClient(2, CONNECTION_ID);
+        cluster.scheduler.runForMs(400);
+        assertThat(reportCount).hasValue(0);
+        cluster.scheduler.runForMs(400);
+
+        assertThat(reportCount).hasPositiveValue();
+    }
+
+    @Test
+    void brokersOfProtocolVersion4KeepTheOrder() {
+        cluster.network.setProtocolVersion(4);
+        requestHandover(2);
+        completeHandover();
+        delayInput();
+        AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
+        cluster.scheduler.runForMs(3_000);
+
+        assertAcknowledged(readFirstBatch(), second);
+        assertThat(leader.readCommitted()).containsExactly(0L, 1L, 2L);
     }
 
     @Test
@@ -159,8 +352,9 @@ class HandoverBarrierTest {
     @Test
     void peerThatWasFencedAtTheStartOfAFlushIsNotAwaitedAfterItsReturn() {
         electLeader(3);
+        electLeader(2);
         cluster.getBroker(3).fenced = true;
-        cluster.electLeader(2, List.of(1, 2));
+        cluster.commitIsr(1, 2);
         delayInput();
         AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
         cluster.scheduler.runForMs(200);
@@ -183,6 +377,7 @@ class HandoverBarrierTest {
         cluster.scheduler.runForMs(200);
 
         assertThat(first.baseOffset).isEqualTo(1);
+        assertRejected(formerLeader.appendFromClient(0, CONNECTION_ID));
     }
 
     @Test
@@ -206,8 +401,7 @@ class HandoverBarrierTest {
         electLeader(2);
         delayInput();
         AppendResult held = leader.appendFromClient(1, CONNECTION_ID);
-        cluster.waitUntil(() -> !inputActions.isEmpty());
-        formerLeader.setClientInput((_, action) -> action.run());
+        cluster.scheduler.runForMs(200);
         cluster.replicas = List.of(1, 3);
         cluster.electLeader(3, List.of(1, 3));
         assertThat(held.isDone()).isFalse();
@@ -215,9 +409,8 @@ class HandoverBarrierTest {
     }
 
     private void assertStoredInOrder(AppendResult first, AppendResult second) {
-        inputActions.forEach(Runnable::run);
-        assertThat(List.of(first, second))
-                .allMatch(result -> cluster.waitForResult(result).error == PartitionError.NONE);
+        formerLeader.setClientInput((_, _) -> true);
+        assertAcknowledged(first, second);
         assertThat(cluster.getBroker(3).readCommitted()).containsExactly(0L, 1L, 2L);
     }
 
@@ -226,16 +419,51 @@ class HandoverBarrierTest {
         cluster.scheduler.runForMs(100);
     }
 
-    private void delayInput() {
-        formerLeader.setClientInput((producers, action) -> {
-            awaitedProducers = producers;
-            inputActions.add(action);
-        });
+    private void storeSecondBatchWithoutFlush() {
+        electLeader(2);
+        cluster.network.blockLink(leader.endpoint, formerLeader.endpoint);
+        assertAcknowledged(leader.appendFromClient(2, CONNECTION_ID));
+        cluster.network.unblockAllLinks();
+        cluster.waitForCatchUp(1);
     }
 
-    private void readFirstBatch() {
-        formerLeader.appendFromClient(1, CONNECTION_ID);
-        formerLeader.setClientInput((_, action) -> action.run());
-        inputActions.forEach(Runnable::run);
+    private void requestHandover(int brokerId) {
+        cluster.proposals.clear();
+        cluster.handoverTarget = brokerId;
+        cluster.publishImage();
+    }
+
+    private boolean isHandoverProposed() {
+        return cluster.proposals.stream().anyMatch(proposal -> proposal.action() == Action.COMPLETE_HANDOVER);
+    }
+
+    private void completeHandover() {
+        cluster.waitUntil(this::isHandoverProposed);
+        cluster.electLeader(cluster.handoverTarget, List.of(1, 2, 3));
+    }
+
+    private void assertAcknowledged(AppendResult... results) {
+        assertThat(results)
+                .extracting(result -> cluster.waitForResult(result).error)
+                .containsOnly(PartitionError.NONE);
+    }
+
+    private void assertRejected(AppendResult result) {
+        assertThat(cluster.waitForResult(result).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    private void delayInput() {
+        delayStartMs = formerLeader.process.getMonotonicMs();
+        formerLeader.setClientInput((_, _) -> false);
+    }
+
+    /** The batch has been in the socket since {@link #delayInput}. */
+    private AppendResult readFirstBatch() {
+        formerLeader.readDelayMs = formerLeader.process.getMonotonicMs() - delayStartMs;
+        AppendResult result = formerLeader.appendFromClient(1, CONNECTION_ID);
+        cluster.scheduler.runForMs(1);
+        formerLeader.readDelayMs = 0;
+        formerLeader.setClientInput((_, _) -> true);
+        return result;
     }
 }

@@ -33,23 +33,18 @@ class NewReplicaTest {
         assertThat(isFirstBatchHeld()).isFalse();
     }
 
+    /** A client that addresses topics by name may still send to the deleted topic's leader. */
     @Test
-    void secondLeaderOfATopicWithoutAPredecessorHoldsAFirstBatch() {
-        cluster.topicName = "other";
-        cluster.topicCreation = new TopicCreation(6, /* hasPredecessor= */ false);
-        assertThat(isFirstBatchHeld()).isTrue();
-    }
-
-    @Test
-    void topicOfAnEarlierClusterVersionHoldsAFirstBatch() {
-        assertThat(isFirstBatchHeld()).isTrue();
-    }
-
-    /** The deleted topic's leader forwards the batches of a client that addresses topics by name. */
-    @Test
-    void recreatedTopicHoldsAFirstBatch() {
+    void recreatedTopicHoldsNoFirstBatchAndAcceptsNoForwardedOne() {
         cluster.topicCreation = new TopicCreation(7, /* hasPredecessor= */ true);
-        assertThat(isFirstBatchHeld()).isTrue();
+        assertThat(isFirstBatchHeld()).isFalse();
+        TestBroker follower = cluster.getBroker(2);
+        follower.selectTopic(cluster.topicId);
+        follower.clientsReverseRetries = true;
+
+        assertThat(cluster.waitForResult(follower.appendFromClient(0, /* connectionId= */ 1)).error)
+                .isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(cluster.getBroker(1).readCommitted()).containsExactly(1L);
     }
 
     private boolean isFirstBatchHeld() {

@@ -99,6 +99,10 @@ final class TestBroker {
     ForwardingPolicy otherClientsForwarding = ForwardingPolicy.NEVER;
     boolean clientsHaveOtherPartitions;
     boolean batchesViolateTopicRules;
+
+    /** For how long the next batches have waited unread in their socket. */
+    long readDelayMs;
+
     TransactionalClient transactionalClient;
     ByteBuf forbiddenBatch;
 
@@ -463,11 +467,16 @@ final class TestBroker {
                 shardLoop.getClock().getMonotonicMs(),
                 30_000,
                 manager.getImage().version(),
-                responseTimeMs);
+                responseTimeMs,
+                shardLoop.getClock().getMonotonicMs() - readDelayMs);
     }
 
     ClientActivity getClient(long connectionId) {
-        return clients.computeIfAbsent(connectionId, _ -> new ClientActivity());
+        return clients.computeIfAbsent(connectionId, _ -> {
+            ClientActivity client = new ClientActivity();
+            client.setOpenTimeMs(process.getMonotonicMs());
+            return client;
+        });
     }
 
     void execute(Runnable task) {

@@ -46,6 +46,7 @@ public final class ClientConnection {
     private final ArrivalBarrier arrivalBarrier;
     private final SocketPollTracker polls;
     private final InputArrivals arrivals = new InputArrivals();
+    private final InputProgress inputProgress = new InputProgress();
     private final SocketBacklog backlog;
     private final long connectionId;
     private final AuditSelector auditSelector = new AuditSelector();
@@ -252,8 +253,21 @@ public final class ClientConnection {
                         : arrival);
     }
 
-    boolean wasSocketEmptyAfter(long timeNanos) {
-        return backlog.wasEmptyAfter(timeNanos, polls.getPolledTimeNanos());
+    boolean wasSocketEmptyAfter(long polledNanos) {
+        return backlog.wasEmptyAfter(polledNanos);
+    }
+
+    public InputProgress getInputProgress() {
+        return inputProgress;
+    }
+
+    /**
+     * Returns the earliest monotonic time at which the request that is being dispatched can have reached the socket.
+     */
+    public long getMinArrivalTimeMs() {
+        return Math.max(
+                inputProgress.getDispatchedTimeMs(),
+                Math.floorDiv(arrivals.getArrival().earliestNanos(), 1_000_000));
     }
 
     InputArrivals getArrivals() {

@@ -18,12 +18,10 @@ import io.runflat.kafka.memory.ReadAdmission;
 import io.runflat.kafka.memory.ReadBufferAllocator;
 import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.security.ClientSession;
-import io.runflat.replication.ClientActivity;
 import io.runflat.transport.tls.TlsErrors;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -53,7 +51,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
     private final ConnectionLimits limits;
     private final ClientSession session;
     private final ConnectionPacer pacer;
-    private final Set<InputBarrier.Input> shardInputs;
+    private final InputBarrier.ShardInputs shardInputs;
     private final RequestFrameDecoder.SizeRange requestSizes;
     private final RequestFrameDecoder frames;
     private final ResponseQueue responses;
@@ -113,7 +111,6 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
                 .setRecvByteBufAllocator(new ReadBufferAllocator(
                         () -> readAdmission.getMaxReadBytes(frames.getMissingFrameBytes()),
                         connection::recordSocketRead));
-        shardInputs.add(this);
         pacer.scheduleStart(startTask);
     }
 
@@ -137,6 +134,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
             return;
         }
         timeouts.recordActivity();
+        shardInputs.activateInput(this);
         connection.recordRead(input.readableBytes());
         frames.addInput(input);
         if (isInputLimitReached()) {
@@ -167,19 +165,33 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
     }
 
     @Override
-    public boolean hasUndispatchedRequest(long timeNanos, Set<ClientActivity> producers) {
-        if (connection.isClosed() || connection.getArrivals().hasFrameFromAfter(timeNanos)) {
-            return false;
+    public InputProgress getProgress() {
+        return connection.getInputProgress();
+    }
+
+    @Override
+    public InputProgress.State getInputState(long polledNanos) {
+        boolean isDecodingOnWorker =
+                !dispatcher.isIdle() && dispatcher.getPendingBytes() == 0 && !dispatcher.isBusyWithoutRecords();
+        if (turnScheduled || isDecodingOnWorker) {
+            return InputProgress.State.RUNNABLE;
         }
-        boolean isProducer = producers.contains(connection.getActivity());
-        if (isProducer && frames.getQueuedBytes() > 0 && metadataRefreshTrigger.admitAwaitedRequests()) {
+        if (frames.getQueuedBytes() == 0 && dispatcher.isIdle() && connection.wasSocketEmptyAfter(polledNanos)) {
+            return InputProgress.State.EMPTY;
+        }
+        return session.getRemainingMuteNanos() > 0 ? InputProgress.State.MUTED : InputProgress.State.BLOCKED;
+    }
+
+    @Override
+    public long getMinSendTimeMs() {
+        return connection.getArrivals().getMinSendTimeMs();
+    }
+
+    @Override
+    public void onInputAwaited() {
+        if (frames.getQueuedBytes() > 0 && metadataRefreshTrigger.admitAwaitedRequests()) {
             resumeDispatching();
         }
-        return turnScheduled
-                || (isProducer
-                        && (frames.getQueuedBytes() > 0
-                                || !dispatcher.isIdle()
-                                || !connection.wasSocketEmptyAfter(timeNanos)));
     }
 
     @Override
@@ -293,6 +305,9 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
     }
 
     private void setReading(boolean isReading) {
+        if (!isReading) {
+            shardInputs.activateInput(this);
+        }
         channel.config().setAutoRead(isReading);
         connection.setReading(isReading);
     }
@@ -425,7 +440,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
     }
 
     private void releaseResources() {
-        shardInputs.remove(this);
+        shardInputs.removeInput(this);
         pacer.cancelStart(startTask);
         // A timer would retain the closed connection.
         Stream.of(timeoutCheck, authenticationCheck, unmuteTask)

@@ -69,10 +69,11 @@ final class InputArrivals {
         return Objects.requireNonNull(lastFrameArrival, "No frame is complete");
     }
 
-    /** Returns whether the last complete frame was certainly sent after {@code timeNanos}. */
-    boolean hasFrameFromAfter(long timeNanos) {
-        return lastFrameArrival != null
-                && lastFrameArrival.earliestNanos() - timeNanos > SocketPollTracker.RESOLUTION_NANOS;
+    /** Returns a monotonic time after which the last complete frame was certainly sent. */
+    long getMinSendTimeMs() {
+        return lastFrameArrival == null
+                ? Long.MIN_VALUE
+                : Math.floorDiv(lastFrameArrival.earliestNanos() - SocketPollTracker.RESOLUTION_NANOS, 1_000_000);
     }
 
     /** Discards the ranges that end before {@code position}, and returns the next one. */

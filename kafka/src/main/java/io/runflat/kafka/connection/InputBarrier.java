@@ -1,106 +1,161 @@
 package io.runflat.kafka.connection;
 
+import io.runflat.common.Clock;
 import io.runflat.common.EventLoop;
-import io.runflat.replication.ClientActivity;
+import io.runflat.common.SocketPollTracker;
+import io.runflat.common.TopicId;
 import io.runflat.replication.ClientInput;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
-/** Waits until the requests in the sockets and queues of all client connections have reached their partitions. */
+/**
+ * Tells up to which arrival time the requests of all client connections have reached their partitions. While there are
+ * queries, each shard publishes that time periodically. It visits only the connections that have read since they were
+ * last idle, so a query costs the same for any number of connections.
+ */
 public final class InputBarrier implements ClientInput {
-    private static final long POLL_INTERVAL_MS = 5;
+    private static final long SCAN_INTERVAL_MS = 10;
+
+    /** Callers repeat their query, or their report of a stall, well within this time. */
+    private static final long REPETITION_TIMEOUT_MS = 200;
 
     /** The input of one connection. Owned by the connection's loop. */
     interface Input {
-        /**
-         * Returns whether a request that arrived before {@code timeNanos} may still be dispatched; see
-         * {@link ClientInput}.
-         */
-        boolean hasUndispatchedRequest(long timeNanos, Set<ClientActivity> producers);
+        InputProgress getProgress();
+
+        /** {@code polledNanos} is {@link SocketPollTracker#getPolledTimeNanos}. */
+        InputProgress.State getInputState(long polledNanos);
+
+        /** Returns a time before which no undispatched request has arrived. */
+        long getMinSendTimeMs();
 
         /** Returns the dispatched Produce requests with a batch that has not reached its partition. */
         List<QueuedResponse> listAppendingRequests();
+
+        /** Called while a query waits for this connection. */
+        void onInputAwaited();
     }
 
-    private final List<? extends EventLoop> loops;
-    private final ArrivalBarrier arrivalBarrier;
-
-    /** Each set is owned by its shard's loop. */
-    private final List<Set<Input>> inputsByShard = new ArrayList<>();
+    private final Clock clock;
+    private final List<ShardInputs> shards;
+    private volatile long stallEndMs = Long.MIN_VALUE;
 
     public InputBarrier(List<? extends EventLoop> loops, ArrivalBarrier arrivalBarrier) {
-        this.loops = loops;
-        this.arrivalBarrier = arrivalBarrier;
-        loops.forEach(_ -> inputsByShard.add(new LinkedHashSet<>()));
+        this.clock = loops.getFirst().getClock();
+        this.shards = IntStream.range(0, loops.size())
+                .mapToObj(index -> new ShardInputs(loops.get(index), arrivalBarrier.getTracker(index)))
+                .toList();
     }
 
-    /** The inputs of the shard's open connections, which add and remove themselves. */
-    Set<Input> getInputs(int shardIndex) {
-        return inputsByShard.get(shardIndex);
+    ShardInputs getInputs(int shardIndex) {
+        return shards.get(shardIndex);
     }
 
     @Override
-    public void runAfterInput(Set<ClientActivity> producers, Runnable action) {
-        long timeNanos = loops.getFirst().getClock().getMonotonicNanos();
-        AtomicInteger remainingCount = new AtomicInteger(loops.size());
-        for (int index = 0; index < loops.size(); index++) {
-            loops.get(index).execute(new ShardWait(index, timeNanos, producers, () -> {
-                if (remainingCount.decrementAndGet() == 0) {
-                    action.run();
-                }
-            }));
+    public boolean hasDispatchedInput(TopicId topicId, long timeMs) {
+        long topicBit = InputProgress.getTopicBit(topicId);
+        boolean isDispatched = true;
+        for (ShardInputs shard : shards) {
+            if (shard.timesMsByTopicBit[Long.numberOfTrailingZeros(topicBit)] < timeMs) {
+                isDispatched = false;
+                shard.requestScans(topicBit);
+            }
         }
+        return isDispatched;
     }
 
-    private final class ShardWait implements Runnable {
-        private final int shardIndex;
-        private final long timeNanos;
-        private final Set<ClientActivity> producers;
-        private final Runnable onComplete;
-        private final List<QueuedResponse> appendingRequests = new ArrayList<>();
+    @Override
+    public void recordStalledFlush() {
+        stallEndMs = clock.getMonotonicMs() + REPETITION_TIMEOUT_MS;
+    }
 
-        /** Null until the loop has polled its sockets. */
-        private @Nullable List<Input> pendingInputs;
+    /** The connections of one shard. Owned by its loop, except for {@link #requestScans}. */
+    final class ShardInputs {
+        private final EventLoop loop;
+        private final SocketPollTracker polls;
+        private final Set<Input> activeInputs = new LinkedHashSet<>();
+        private final AtomicBoolean isScanning = new AtomicBoolean();
+        private final AtomicLong awaitedTopicMask = new AtomicLong();
+        private volatile long scanEndMs;
 
-        ShardWait(int shardIndex, long timeNanos, Set<ClientActivity> producers, Runnable onComplete) {
-            this.shardIndex = shardIndex;
-            this.timeNanos = timeNanos;
-            this.producers = producers;
-            this.onComplete = onComplete;
+        /** Never modified after its publication. */
+        private volatile long[] timesMsByTopicBit = createTimes(Long.MIN_VALUE);
+
+        /** Each connection outside {@link #activeInputs} was idle at this time. */
+        private long idleTimeMs = Long.MIN_VALUE;
+
+        private ShardInputs(EventLoop loop, SocketPollTracker polls) {
+            this.loop = loop;
+            this.polls = polls;
         }
 
-        @Override
-        public void run() {
-            EventLoop loop = loops.get(shardIndex);
-            long waitMs = TimeUnit.NANOSECONDS.toMillis(loop.getClock().getMonotonicNanos() - timeNanos);
-            if (isComplete() || waitMs >= TIMEOUT_MS) {
-                onComplete.run();
+        /** Called before the connection takes input, and when it stops reading. */
+        void activateInput(Input input) {
+            if (activeInputs.add(input)) {
+                input.getProgress().recordIdleTime(idleTimeMs);
+            }
+        }
+
+        void removeInput(Input input) {
+            activeInputs.remove(input);
+        }
+
+        private void requestScans(long topicBit) {
+            scanEndMs = clock.getMonotonicMs() + REPETITION_TIMEOUT_MS;
+            if ((awaitedTopicMask.get() & topicBit) == 0) {
+                awaitedTopicMask.accumulateAndGet(topicBit, (mask, bit) -> mask | bit);
+            }
+            if (!isScanning.get() && isScanning.compareAndSet(false, true)) {
+                loop.execute(this::scanInputs);
+            }
+        }
+
+        private void scanInputs() {
+            long polledNanos = polls.getPolledTimeNanos();
+            long nowMs = clock.getMonotonicMs();
+            idleTimeMs = Math.floorDiv(polledNanos, 1_000_000);
+            long[] timesMs = createTimes(idleTimeMs);
+            long settledTimeMs = idleTimeMs;
+            List<Input> awaitedInputs = new ArrayList<>(0);
+            for (var iterator = activeInputs.iterator(); iterator.hasNext(); ) {
+                Input input = iterator.next();
+                InputProgress progress = input.getProgress();
+                if (progress.updateProgress(input, polledNanos, nowMs < stallEndMs)) {
+                    iterator.remove();
+                    continue;
+                }
+                settledTimeMs = Math.min(settledTimeMs, progress.getSettledTimeMs());
+                for (long mask = progress.getTopicMask(); mask != 0; mask &= mask - 1) {
+                    int index = Long.numberOfTrailingZeros(mask);
+                    timesMs[index] = Math.min(timesMs[index], progress.getAppendedTimeMs());
+                }
+                if ((progress.getTopicMask() & awaitedTopicMask.get()) != 0) {
+                    awaitedInputs.add(input);
+                }
+            }
+            for (int index = 0; index < timesMs.length; index++) {
+                timesMs[index] = Math.min(timesMs[index], settledTimeMs);
+            }
+            timesMsByTopicBit = timesMs;
+            awaitedInputs.forEach(Input::onInputAwaited);
+            if (nowMs < scanEndMs) {
+                loop.scheduleMs(SCAN_INTERVAL_MS, this::scanInputs);
             } else {
-                loop.scheduleMs(POLL_INTERVAL_MS, this);
+                awaitedTopicMask.set(0);
+                isScanning.set(false);
             }
         }
 
-        private boolean isComplete() {
-            if (pendingInputs == null) {
-                if (arrivalBarrier.getTracker(shardIndex).getPolledTimeNanos() - timeNanos < 0) {
-                    return false;
-                }
-                pendingInputs = new ArrayList<>(getInputs(shardIndex));
-            }
-            pendingInputs.removeIf(input -> {
-                if (input.hasUndispatchedRequest(timeNanos, producers)) {
-                    return false;
-                }
-                appendingRequests.addAll(input.listAppendingRequests());
-                return true;
-            });
-            appendingRequests.removeIf(request -> !request.isAppending());
-            return pendingInputs.isEmpty() && appendingRequests.isEmpty();
+        private static long[] createTimes(long timeMs) {
+            long[] timesMs = new long[Long.SIZE];
+            Arrays.fill(timesMs, timeMs);
+            return timesMs;
         }
     }
 }

@@ -47,7 +47,7 @@ public final class MetadataRefreshTrigger {
     private boolean hasProduced;
     private boolean closing;
 
-    /** Whether the lingering close only makes a forwarded producer refresh its metadata. */
+    /** Whether the lingering close only makes a producer reconnect and refresh its metadata. */
     private boolean closesForRefresh;
 
     private boolean isAwaitedByBarrier;
@@ -112,6 +112,11 @@ public final class MetadataRefreshTrigger {
     }
 
     void onResponseSent() {
+        if (connection.getActivity().isCloseRequested() && !lingeringClose.isStarted()) {
+            lingeringClose.recordResponse();
+            closesForRefresh = true;
+            var _ = lingeringClose.start(true);
+        }
         boolean hasForwardedBatch = connection.getActivity().hasForwardedBatch();
         if (hasForwardedBatch || lingeringClose.needsResponseTimes()) {
             lingeringClose.recordResponse();

@@ -119,9 +119,9 @@ final class SocketBacklog {
         return !lastBufferFull && (!isDelayed || receiveTimeNanos - firstReadNanos <= 0);
     }
 
-    /** Returns whether a poll at or after {@code timeNanos} has found no input. */
-    boolean wasEmptyAfter(long timeNanos, long polledNanos) {
-        return reading && polledNanos - timeNanos >= 0 && polledNanos - readableSinceNanos > 0;
+    /** Returns whether the last poll has found no input, or a later read has left none. */
+    boolean wasEmptyAfter(long polledNanos) {
+        return reading && (polledNanos - readableSinceNanos > 0 || (isDrained && !mayHaveFilledWindow));
     }
 
     /** Ends the backlog if the socket was empty at or after {@code polledNanos}, and the window blocked no input. */

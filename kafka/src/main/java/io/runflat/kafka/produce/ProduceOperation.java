@@ -88,6 +88,7 @@ final class ProduceOperation {
                 producer,
                 acks == 0 ? ClientProfile.NO_RETRIES : producer.profile(),
                 arrivalTimeMs,
+                request.getConnection().getMinArrivalTimeMs(),
                 data.timeoutMs(),
                 shards.getImage().version());
         response.setThrottleTimeMs(request.chargeProduceQuota());

@@ -2,6 +2,7 @@ package io.runflat.kafka.produce;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.PartitionId;
+import io.runflat.common.RecordBatches;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.connection.ClientConnection;
 import io.runflat.kafka.connection.InFlightRequest;
@@ -83,6 +84,10 @@ final class ProducePipeline {
                     response.addResult(operation.rejectBatch(
                             partitionData.index(), new ApiError(reference.getMissingError(topic))));
                 } else {
+                    boolean canBeForwarded = length >= RecordBatches.HEADER_SIZE
+                            && RecordBatches.getProducerId(frame, index) == RecordBatches.NO_PRODUCER_ID
+                            && operation.getTiming().allowsForwarding();
+                    connection.getInputProgress().recordProduce(topic.id(), canBeForwarded);
                     UnresolvedRejections.Rejection earlier =
                             unknownPartitions.removeRejection(reference, partitionId.index());
                     response.addResult(getAppend(appends, partitionId, operation)

@@ -2,6 +2,7 @@ package io.runflat.kafka.produce;
 
 import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.ClientProfile;
+import io.runflat.replication.ForwardingPolicy;
 import io.runflat.replication.RejectionHistory;
 import java.util.function.LongSupplier;
 
@@ -11,6 +12,7 @@ import java.util.function.LongSupplier;
 final class RequestTiming implements LongSupplier {
     private final ProducerConnection producer;
     private final long arrivalTimeMs;
+    private final long minArrivalTimeMs;
     private final int clientTimeoutMs;
     private final long metadataVersion;
     private final ClientProfile profile;
@@ -20,10 +22,12 @@ final class RequestTiming implements LongSupplier {
             ProducerConnection producer,
             ClientProfile profile,
             long arrivalTimeMs,
+            long minArrivalTimeMs,
             int clientTimeoutMs,
             long metadataVersion) {
         this.producer = producer;
         this.arrivalTimeMs = arrivalTimeMs;
+        this.minArrivalTimeMs = minArrivalTimeMs;
         this.clientTimeoutMs = clientTimeoutMs;
         this.metadataVersion = metadataVersion;
         this.profile = profile;
@@ -44,6 +48,10 @@ final class RequestTiming implements LongSupplier {
         return profile.reversesRetries();
     }
 
+    boolean allowsForwarding() {
+        return profile.forwarding() != ForwardingPolicy.NEVER;
+    }
+
     void setResponseTimeMs(long timeMs) {
         responseTimeMs = timeMs;
     }
@@ -57,6 +65,7 @@ final class RequestTiming implements LongSupplier {
                 arrivalTimeMs,
                 clientTimeoutMs,
                 metadataVersion,
-                this);
+                this,
+                minArrivalTimeMs);
     }
 }

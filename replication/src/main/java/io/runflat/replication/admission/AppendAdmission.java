@@ -25,7 +25,6 @@ import io.runflat.replication.transaction.Participant;
 import io.runflat.replication.transaction.TransactionChannel;
 import io.runflat.storage.BatchReader;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -69,9 +68,6 @@ public final class AppendAdmission {
                 replica, ordering, new DuplicateDetector(replica, reader, resumeTask::requestRun), transactions);
         this.tickTask = replica.getShard().getTicker().createTask(() -> {
             decideWaitingBatches();
-            if (waiting.isEmpty()) {
-                forwarder.removeClosedAdmission(replica.getId(), this);
-            }
             return !waiting.isEmpty();
         });
     }
@@ -84,9 +80,7 @@ public final class AppendAdmission {
         } else {
             IncomingBatch batch =
                     new IncomingBatch(replica.getId(), request, callback, replica.getShard(), forwarder.getAnnouncer());
-            if (!forwarder.submitToClosedReplica(batch)) {
-                submitOtherBatch(batch);
-            }
+            submitOtherBatch(batch);
         }
     }
 
@@ -122,12 +116,7 @@ public final class AppendAdmission {
         return origin != null && origin.profile().retriesPartitionsIndependently() ? origin.client() : null;
     }
 
-    /** Returns whether an earlier batch of the same connection may be undecided. */
-    boolean holdsPredecessor(IncomingBatch batch) {
-        return passRunning || waiting.isBlocked(batch);
-    }
-
-    void submitOtherBatch(IncomingBatch batch) {
+    private void submitOtherBatch(IncomingBatch batch) {
         ordering.adoptRetryOrder(batch);
         batch.recordArrival();
         if (passRunning) {
@@ -142,14 +131,13 @@ public final class AppendAdmission {
 
     /** Called at each new partition epoch, before any new role starts. */
     public void onPartitionChanged(PartitionInfo previous) {
-        if (previous.leaderEpoch() != replica.getInfo().leaderEpoch()) {
-            getBarrier().recordPeer(previous.leader());
-        }
+        getSuccession().onPartitionChanged(previous);
     }
 
     /** Called when a leader epoch of this replica has started. */
     public void onElected(Leader leader) {
-        getBarrier().onElected();
+        ordering.onElected();
+        leader.setTargetPreparation(() -> getSuccession().prepareTarget(leader::onTargetPrepared));
         transactions.onElected(leader);
     }
 
@@ -159,12 +147,8 @@ public final class AppendAdmission {
         return leader == null ? null : transactions.getParticipant(leader);
     }
 
-    HandoverBarrier getBarrier() {
-        return ordering.getBarrier();
-    }
-
-    List<IncomingBatch> listHeldBatches() {
-        return waiting.listBatches();
+    Succession getSuccession() {
+        return ordering.getSuccession();
     }
 
     /** Called when a leader epoch of this replica has ended. */
@@ -173,12 +157,10 @@ public final class AppendAdmission {
         transactions.onLeaderResigned();
     }
 
-    /** Called when the replica is closed. Its held batches keep their waits and their order. */
+    /** Called when the replica is closed. Its held batches are forwarded or rejected. */
     public void onReplicaClosed() {
+        ordering.onReplicaClosed();
         decideWaitingBatches();
-        if (!waiting.isEmpty()) {
-            forwarder.addClosedAdmission(replica.getId(), this);
-        }
     }
 
     /** Called after each event that can end a wait. */
@@ -220,7 +202,7 @@ public final class AppendAdmission {
             case Append append -> appendBatch(batch, append.leader());
             case Duplicate duplicate ->
                 acceptBatch(batch, duplicate.leader(), duplicate.baseOffset(), duplicate.logAppendTimeMs());
-            case Redirect _ -> ordering.redirectBatch(batch);
+            case Redirect _ -> forwarder.redirectBatch(batch);
         }
         return true;
     }

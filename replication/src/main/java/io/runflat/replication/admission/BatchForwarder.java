@@ -13,14 +13,15 @@ import io.runflat.replication.RejectionHistory;
 import io.runflat.replication.RetryOrder;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.transport.Transport;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Forwards or rejects the batches for which this broker is not the leader. Owned by the shard's event loop.
+ * Forwards or rejects the batches for which this broker is not the leader. It forwards only those of a partition that
+ * it has recently led; see {@link Ingress}. Owned by the shard's event loop.
  *
  * <p>Clients reorder rejected batches that have no sequences. So those are forwarded to the leader and acknowledged
  * with its offset, and the connection then tells the client of that leader; see {@link ClientActivity#markForwarded}.
@@ -29,9 +30,6 @@ import org.jspecify.annotations.Nullable;
  * its client waits for it, and the leader bounds its time in transit; see {@link DirectBatches}.
  */
 public final class BatchForwarder {
-    /** The end of the last leader epoch of a broker that has not led the partition. */
-    static final long NEVER_LED = Long.MIN_VALUE;
-
     private record QueueKey(@Nullable RejectionHistory connection, PartitionId partitionId) {
         QueueKey(IncomingBatch batch) {
             this(batch.getConnection(), batch.partitionId);
@@ -42,15 +40,14 @@ public final class BatchForwarder {
     private final ForwardingClients clients;
     private final RetryAnnouncer announcer;
     private final Map<QueueKey, ForwardingQueue> queues = new LinkedHashMap<>();
+    private final Ingresses ingresses;
 
-    /** Those of closed replicas, while they hold batches. */
-    private final Map<PartitionId, AppendAdmission> closedAdmissions = new HashMap<>();
-
-    private volatile ClientInput clientInput = (_, action) -> action.run();
+    private volatile ClientInput clientInput = (_, _) -> true;
 
     public BatchForwarder(ShardContext shard, Transport transport) {
         this.shard = shard;
         this.clients = new ForwardingClients(shard, transport);
+        this.ingresses = new Ingresses(shard);
         this.announcer = new RetryAnnouncer(shard, clients);
     }
 
@@ -71,12 +68,8 @@ public final class BatchForwarder {
         return clients;
     }
 
-    /** Returns the batches of the partition that are being forwarded. */
-    List<IncomingBatch> listBatches(PartitionId partitionId) {
-        return queues.entrySet().stream()
-                .filter(entry -> entry.getKey().partitionId.equals(partitionId))
-                .flatMap(entry -> entry.getValue().streamBatches())
-                .toList();
+    Ingresses getIngresses() {
+        return ingresses;
     }
 
     RetryAnnouncer getAnnouncer() {
@@ -86,41 +79,19 @@ public final class BatchForwarder {
     /** Like {@link io.runflat.replication.Partition#append}, for a partition without a local replica. */
     public void redirectBatch(PartitionId partitionId, AppendRequest request, AppendCallback callback) {
         IncomingBatch batch = new IncomingBatch(partitionId, request, callback, shard, announcer);
-        if (!submitToClosedReplica(batch)) {
-            announcer.getOrders().adoptOrder(batch, _ -> false);
-            redirectBatch(batch, NEVER_LED);
+        announcer.getOrders().adoptOrder(batch, _ -> false);
+        redirectBatch(batch);
+    }
+
+    void redirectBatch(IncomingBatch batch) {
+        Ingress ingress = batch.isForwardable() ? ingresses.findIngress(batch.partitionId) : null;
+        if (ingress != null) {
+            ingress.assignEpoch(batch);
         }
-    }
-
-    void addClosedAdmission(PartitionId partitionId, AppendAdmission admission) {
-        closedAdmissions.put(partitionId, admission);
-    }
-
-    void removeClosedAdmission(PartitionId partitionId, AppendAdmission admission) {
-        closedAdmissions.remove(partitionId, admission);
-    }
-
-    @Nullable
-    AppendAdmission findClosedAdmission(PartitionId partitionId) {
-        return closedAdmissions.get(partitionId);
-    }
-
-    /** Queues the batch behind those of its connection that a closed replica holds. Returns false if there are none. */
-    boolean submitToClosedReplica(IncomingBatch batch) {
-        AppendAdmission admission = closedAdmissions.get(batch.partitionId);
-        if (admission == null || !admission.holdsPredecessor(batch)) {
-            return false;
-        }
-        admission.submitOtherBatch(batch);
-        return true;
-    }
-
-    /** {@code resignationTimeMs} is the monotonic time at which this broker last ceased to lead the partition. */
-    void redirectBatch(IncomingBatch batch, long resignationTimeMs) {
         QueueKey key = new QueueKey(batch);
         // A batch joins an open queue even if it will be rejected, so that rejections are recorded in their order.
         ForwardingQueue queue = batch.isForwardable() ? queues.get(key) : null;
-        if (queue == null && batch.origin != null && shouldForward(batch, batch.origin, resignationTimeMs)) {
+        if (queue == null && batch.origin != null && shouldForward(batch, batch.origin)) {
             batch.origin.client().markForwarded(batch.origin.clientTimeoutMs());
             queue = new ForwardingQueue(shard, clients, batch.partitionId, this::canForward, () -> queues.remove(key));
             queues.put(key, queue);
@@ -143,7 +114,7 @@ public final class BatchForwarder {
         clients.closeAll();
     }
 
-    private boolean shouldForward(IncomingBatch batch, AppendOrigin origin, long resignationTimeMs) {
+    private boolean shouldForward(IncomingBatch batch, AppendOrigin origin) {
         if (!canForward(batch)) {
             return false;
         }
@@ -153,11 +124,13 @@ public final class BatchForwarder {
                 && (info.leader() != shard.getBrokerId() || batch.wasAppended)
                 && (batch.profile.forwarding() == ForwardingPolicy.ALWAYS
                         || batch.hasReachedLeader
-                        || resignationTimeMs >= origin.client().getOpenTimeMs());
+                        || Objects.requireNonNull(batch.ingress).getResignationTimeMs()
+                                >= origin.client().getOpenTimeMs());
     }
 
     private boolean canForward(IncomingBatch batch) {
-        return batch.isForwardable()
+        return batch.ingress != null
+                && !batch.ingress.mayBeOvertaken(batch)
                 && !shard.areReadsStopped()
                 && !batch.violatesTopicRules
                 && batch.origin != null

@@ -15,21 +15,20 @@ import io.runflat.replication.protocol.ForwardingMessages.Status;
 
 /** Reports the position of one forwarded batch to its forwarder, and then its commit. */
 final class ForwardedAppend implements AppendCallback {
-    /** The longest time from the response to a probe until the append. */
+    /** The longest time from the response to a probe until the batch's arrival. */
     static final long VALIDITY_MS = 1_000;
-
-    /** Outlasts a handover, and ends within {@link #VALIDITY_MS}. */
-    static final int MAX_WAIT_MS = 600;
 
     final Append request;
     private final ForwardingService service;
     private final ForwardedChains chains;
+    private final boolean wasDelayed;
     private Result position;
 
     ForwardedAppend(Append request, ForwardingService service, ForwardedChains chains) {
         this.request = request;
         this.chains = chains;
         this.service = service;
+        this.wasDelayed = service.getNowMs() - request.leaderTimeMs() > VALIDITY_MS;
         this.position = new Result(request.requestId(), Status.APPENDED);
     }
 
@@ -38,7 +37,7 @@ final class ForwardedAppend implements AppendCallback {
      * changed.
      */
     boolean isOutdated(int leaderEpoch, long aclVersion) {
-        return service.getNowMs() - request.leaderTimeMs() > VALIDITY_MS
+        return wasDelayed
                 || service.isClosed()
                 || request.leaderEpoch() != leaderEpoch
                 || request.metadataVersion() < aclVersion;

@@ -7,6 +7,7 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.ForwardingMessages;
 import io.runflat.replication.protocol.ForwardingMessages.Message;
 import io.runflat.replication.protocol.ForwardingMessages.Probe;
+import io.runflat.replication.protocol.ForwardingMessages.Response;
 import io.runflat.replication.protocol.ForwardingMessages.Result;
 import io.runflat.replication.protocol.ForwardingMessages.Status;
 import io.runflat.replication.state.ShardContext;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * gets no response. Owned by the shard's event loop.
  */
 final class ForwardingClient implements ConnectionListener {
+    private static final int NOT_CONNECTED = 0;
     private static final long PROBE_INTERVAL_MS = 200;
 
     /** A peer that resumes later rejects the batches that it has not appended. */
@@ -43,7 +45,7 @@ final class ForwardingClient implements ConnectionListener {
     private final Connection connection;
     private final Runnable closeListener;
     private final Ticker.Task tickTask;
-    private final Map<Long, Consumer<@Nullable Result>> resultListeners = new LinkedHashMap<>();
+    private final Map<Long, Consumer<@Nullable Response>> resultListeners = new LinkedHashMap<>();
     private final Set<Runnable> readyListeners = new LinkedHashSet<>();
 
     /** The body sizes of the requests without a first result. */
@@ -59,7 +61,7 @@ final class ForwardingClient implements ConnectionListener {
     private long peerTimeExpiryMs = Long.MIN_VALUE;
     private long peerTimeMs;
 
-    private boolean unsupported;
+    private int protocolVersion = NOT_CONNECTED;
     private boolean closed;
 
     ForwardingClient(ShardContext shard, Transport transport, BrokerInfo peer, int shardIndex, Runnable closeListener) {
@@ -78,7 +80,16 @@ final class ForwardingClient implements ConnectionListener {
 
     /** Returns whether the connection was closed because the peer's protocol version is too low. */
     boolean isUnsupported() {
-        return unsupported;
+        return protocolVersion != NOT_CONNECTED && protocolVersion < ProtocolVersions.ACKNOWLEDGED_FORWARDING;
+    }
+
+    /** Returns 0 until the connection is established. */
+    int getProtocolVersion() {
+        return protocolVersion;
+    }
+
+    static boolean isCompleted(@Nullable Response response) {
+        return response instanceof Result result && result.status() == Status.COMPLETED;
     }
 
     /** The peer's monotonic time in its last response to a probe. */
@@ -105,7 +116,7 @@ final class ForwardingClient implements ConnectionListener {
     }
 
     /** {@code listener} receives each result, or null if the connection closes before the last. */
-    void sendRequest(LongFunction<Message> createRequest, ByteBuf body, Consumer<@Nullable Result> listener) {
+    void sendRequest(LongFunction<Message> createRequest, ByteBuf body, Consumer<@Nullable Response> listener) {
         long requestId = nextRequestId++;
         resultListeners.put(requestId, listener);
         unansweredSizes.put(requestId, body.readableBytes());
@@ -116,12 +127,15 @@ final class ForwardingClient implements ConnectionListener {
         tickTask.activate();
     }
 
-    /** Sends a request without a body. {@code onComplete} runs after its result or the close, possibly inline. */
-    void sendWhenReady(LongFunction<Message> createRequest, Runnable onComplete) {
-        if (closed) {
-            onComplete.run();
-        } else if (requireReady(() -> sendWhenReady(createRequest, onComplete))) {
-            sendRequest(createRequest, Unpooled.EMPTY_BUFFER, _ -> onComplete.run());
+    /**
+     * Sends a request without a body. {@code listener} receives its response, possibly inline. That is null after the
+     * close, or if the peer's protocol version is below {@code minVersion}.
+     */
+    void sendWhenReady(int minVersion, LongFunction<Message> createRequest, Consumer<@Nullable Response> listener) {
+        if (closed || (protocolVersion != NOT_CONNECTED && protocolVersion < minVersion)) {
+            listener.accept(null);
+        } else if (requireReady(() -> sendWhenReady(minVersion, createRequest, listener))) {
+            sendRequest(createRequest, Unpooled.EMPTY_BUFFER, listener);
         }
     }
 
@@ -138,8 +152,8 @@ final class ForwardingClient implements ConnectionListener {
 
     @Override
     public void onConnected() {
-        unsupported = connection.getProtocolVersion() < ProtocolVersions.ACKNOWLEDGED_FORWARDING;
-        if (unsupported) {
+        protocolVersion = connection.getProtocolVersion();
+        if (isUnsupported()) {
             close();
         } else {
             probeOpen = false;
@@ -158,10 +172,11 @@ final class ForwardingClient implements ConnectionListener {
                 probeOpen = false;
                 runReadyListeners();
             }
-            case Result result -> {
-                Consumer<@Nullable Result> listener = result.status() == Status.APPENDED
-                        ? resultListeners.get(result.requestId())
-                        : resultListeners.remove(result.requestId());
+            case Response result -> {
+                Consumer<@Nullable Response> listener =
+                        result instanceof Result position && position.status() == Status.APPENDED
+                                ? resultListeners.get(result.requestId())
+                                : resultListeners.remove(result.requestId());
                 if (listener == null) {
                     throw new MalformedDataException(result + " belongs to no open request");
                 }

@@ -12,10 +12,10 @@ import io.runflat.replication.protocol.ForwardingMessages.Append;
 import io.runflat.replication.protocol.ForwardingMessages.Result;
 import io.runflat.replication.protocol.ForwardingMessages.Status;
 import io.runflat.replication.state.ShardContext;
+import io.runflat.transport.ProtocolVersions;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,13 +95,12 @@ final class ForwardingQueue {
     void addBatch(IncomingBatch batch) {
         batch.copyBytes();
         unsent.add(batch);
+        if (batch.ingress != null) {
+            batch.ingress.addForwardedBatch(batch);
+        }
         // The extra millisecond covers the rounding of the clock.
         shard.getLoop().scheduleMs(Math.max(0, getSendTimeMs(batch) + 1 - getNowMs()), advanceTask);
         advance();
-    }
-
-    Stream<IncomingBatch> streamBatches() {
-        return Stream.concat(attempts.stream().map(attempt -> attempt.batch), unsent.stream());
     }
 
     /** Takes the next step. Idempotent. */
@@ -129,6 +128,7 @@ final class ForwardingQueue {
             emptyListener.run();
             for (IncomingBatch batch : unsent) {
                 CodeProbes.recordHit("replication.forwarding_failed");
+                markComplete(batch);
                 batch.rejectBatch(PartitionError.NOT_LEADER_OR_FOLLOWER, RejectionHistory.NO_EPOCH);
             }
             unsent.clear();
@@ -178,6 +178,11 @@ final class ForwardingQueue {
         int timeoutMs = Math.clamp(origin.clientTimeoutMs() - ageMs, 0, MAX_COMMIT_TIMEOUT_MS);
         Attempt previous = attempts.peekLast();
         long predecessorId = previous == null || previous.isAnswered ? Append.NO_PREDECESSOR : previous.requestId;
+        boolean isOrdered = Objects.requireNonNull(batch.ingress).isOrdered(batch)
+                || (previous != null && previous.batch.ingressEpoch == batch.ingressEpoch);
+        int ingressEpoch = target.getProtocolVersion() >= ProtocolVersions.INGRESS_EPOCHS
+                ? batch.ingressEpoch
+                : Append.NO_INGRESS_EPOCH;
         Attempt attempt = new Attempt(batch, target.getNextRequestId());
         attempts.add(attempt);
         unansweredCount++;
@@ -195,9 +200,11 @@ final class ForwardingQueue {
                         shard.getBrokerId(),
                         timeoutMs,
                         batch.wasAppended,
-                        batch.hasEarlierPosition),
+                        batch.hasEarlierPosition,
+                        ingressEpoch,
+                        isOrdered),
                 batch.source.slice(batch.index, batch.length),
-                result -> handleResult(attempt, result));
+                response -> handleResult(attempt, response instanceof Result result ? result : null));
     }
 
     private void handleResult(Attempt attempt, @Nullable Result result) {
@@ -225,6 +232,7 @@ final class ForwardingQueue {
         } else if (result.status() == Status.COMPLETED) {
             CodeProbes.recordHit("replication.forwarded_batch_acknowledged");
             attempts.remove(attempt);
+            markComplete(batch);
             batch.recordAcceptance();
             batch.onAppendComplete(PartitionError.NONE, result.baseOffset(), result.logAppendTimeMs());
         }
@@ -242,10 +250,17 @@ final class ForwardingQueue {
                     && RecordBatches.getLeaderEpoch(batch.source, batch.index) != result.leaderEpoch();
             batch.wasAppended = true;
             batch.hasReachedLeader = true;
+            Objects.requireNonNull(batch.ingress).markOrdered(batch);
             RecordBatches.setPosition(batch.source, batch.index, result.leaderEpoch(), result.baseOffset());
             if (result.logAppendTimeMs() != Decision.NO_TIMESTAMP) {
                 RecordBatches.setLogAppendTime(batch.source, batch.index, result.logAppendTimeMs());
             }
+        }
+    }
+
+    private static void markComplete(IncomingBatch batch) {
+        if (batch.ingress != null) {
+            batch.ingress.removeForwardedBatch(batch);
         }
     }
 

@@ -12,14 +12,22 @@ import io.runflat.replication.protocol.ForwardingMessages;
 import io.runflat.replication.protocol.ForwardingMessages.Announcement;
 import io.runflat.replication.protocol.ForwardingMessages.Append;
 import io.runflat.replication.protocol.ForwardingMessages.Flush;
+import io.runflat.replication.protocol.ForwardingMessages.History;
+import io.runflat.replication.protocol.ForwardingMessages.HistoryQuery;
 import io.runflat.replication.protocol.ForwardingMessages.Message;
+import io.runflat.replication.protocol.ForwardingMessages.Preparation;
 import io.runflat.replication.protocol.ForwardingMessages.Probe;
+import io.runflat.replication.protocol.ForwardingMessages.Response;
 import io.runflat.replication.protocol.ForwardingMessages.Result;
 import io.runflat.replication.protocol.ForwardingMessages.Status;
+import io.runflat.replication.state.ShardContext;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.ProtocolVersions;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one peer's {@link ForwardingClient}. Owned by the shard's event loop. */
@@ -60,13 +68,14 @@ public final class ForwardingService implements ConnectionListener {
                 sendMessage(new Result(announcement.requestId(), Status.COMPLETED));
             }
             case Flush flush ->
-                new ForwardingFlush(
-                                forwarder,
-                                flush,
-                                () -> findHoldingAdmission(flush.partitionId()),
-                                () -> sendMessage(new Result(flush.requestId(), Status.COMPLETED)))
-                        .start();
-            case Result result -> throw new MalformedDataException(result + " is not a request");
+                respondAfter(
+                        new ForwardingFlush(forwarder, flush)::advanceFlush,
+                        flush.requestId(),
+                        () -> createResult(flush.requestId(), true));
+            case Preparation preparation -> prepareReplica(preparation);
+            case HistoryQuery query ->
+                respondAfter(() -> !isLeading(query), query.requestId(), () -> createHistory(query));
+            case Response response -> throw new MalformedDataException(response + " is not a request");
         }
     }
 
@@ -92,9 +101,57 @@ public final class ForwardingService implements ConnectionListener {
         connection.sendAtCycleEnd(message.writeTo(connection.allocateMessage(ForwardingMessages.MAX_HEADER_SIZE)));
     }
 
-    private @Nullable AppendAdmission findHoldingAdmission(PartitionId partitionId) {
-        AppendAdmission closedAdmission = forwarder.findClosedAdmission(partitionId);
-        return closedAdmission != null ? closedAdmission : findAdmission.apply(partitionId);
+    /** Repeats {@code isReady} at each tick. The request is rejected at a timeout. */
+    private void respondAfter(BooleanSupplier isReady, long requestId, Supplier<Response> createResponse) {
+        ShardContext context = forwarder.getShard();
+        long deadlineMs = context.getTimeMs() + Decision.LONG_WAIT_MS;
+        BooleanSupplier isWaiting = () -> {
+            if (closed) {
+                return false;
+            } else if (isReady.getAsBoolean()) {
+                sendMessage(createResponse.get());
+            } else if (context.getTimeMs() >= deadlineMs) {
+                sendMessage(createResult(requestId, false));
+            } else {
+                return true;
+            }
+            return false;
+        };
+        if (isWaiting.getAsBoolean()) {
+            context.getTicker().createTask(isWaiting).activate();
+        }
+    }
+
+    private static Result createResult(long requestId, boolean isCompleted) {
+        return new Result(requestId, isCompleted ? Status.COMPLETED : Status.REJECTED);
+    }
+
+    private void prepareReplica(Preparation request) {
+        AppendAdmission admission = findAdmission.apply(request.partitionId());
+        if (admission == null) {
+            sendMessage(createResult(request.requestId(), false));
+            return;
+        }
+        Succession succession = admission.getSuccession();
+        respondAfter(
+                succession.createPreparation(request.partitionEpoch()),
+                request.requestId(),
+                () -> createResult(request.requestId(), succession.isPreparedFor(request.partitionEpoch())));
+    }
+
+    /** A leader can still fence a broker. */
+    private boolean isLeading(HistoryQuery query) {
+        Ingress ingress = forwarder.getIngresses().findIngress(query.partitionId());
+        return ingress != null && ingress.isLeading() && ingress.getLastLeaderEpoch() == query.leaderEpoch();
+    }
+
+    private Response createHistory(HistoryQuery query) {
+        Ingress ingress = forwarder.getIngresses().findIngress(query.partitionId());
+        if (ingress == null || ingress.getLastLeaderEpoch() != query.leaderEpoch()) {
+            return createResult(query.requestId(), false);
+        }
+        FormerLeaders formerLeaders = Objects.requireNonNull(ingress.findFormerLeaders());
+        return new History(query.requestId(), ingress.preparedSuccessorId, formerLeaders.listEntries(getNowMs()));
     }
 
     private void appendBatch(Append request, ByteBuf batch) {

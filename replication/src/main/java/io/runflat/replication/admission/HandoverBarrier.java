@@ -1,148 +1,162 @@
 package io.runflat.replication.admission;
 
+import static io.runflat.replication.admission.Decision.LONG_WAIT_MS;
+import static io.runflat.replication.admission.Decision.Reject.NOT_LEADER;
+
 import io.runflat.common.CodeProbes;
 import io.runflat.metadata.BrokerInfo;
-import io.runflat.metadata.PartitionInfo;
-import io.runflat.metadata.TopicCreation;
+import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.ClientActivity;
 import io.runflat.replication.RejectionHistory;
+import io.runflat.replication.admission.Decision.Wait;
 import io.runflat.replication.protocol.ForwardingMessages.Flush;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
-import io.runflat.replication.state.UnsequencedProducers;
-import java.util.HashSet;
+import io.runflat.transport.ProtocolVersions;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a connection's first batch without a producer ID until the partition's former leaders have completed the
- * batches that the client sent them earlier; see {@link ForwardingFlush}. A client changes to this replica when it
- * learns of its election, which can be minutes later, and after the next election. Times are those of the shard.
+ * For one leader epoch, holds a connection's first batch of an {@linkplain Ingress ingress epoch} until the former
+ * leaders have completed their batches of lower ones; see {@link ForwardingFlush}. A broker that does not answer is
+ * fenced first, so no timeout lets a batch pass one that is still acknowledged. A batch waits only for lower epochs,
+ * which excludes a cycle. spec/forwarding.pml models this. Times are those of the shard.
  */
 final class HandoverBarrier {
     /** The time that an earlier batch has to reach the socket of a former leader. */
     private static final long TRANSIT_TIME_MS = 2 * RejectionHistory.TRANSIT_TIME_MS;
 
-    /** Twice the interval at which the clients refresh their metadata by default. */
-    private static final long STALE_METADATA_MS = 600_000;
+    /** See {@link io.runflat.replication.ClientInput#recordStalledFlush}. Several times the duration of a flush. */
+    private static final long STALL_TIME_MS = 400;
+
+    private record FlushKey(int brokerId, int ingressEpoch) {}
+
+    /** One flush at a time serves all connections. */
+    private static final class FlushState {
+        /** The broker has completed the batches that reached it before this time. */
+        long flushedTimeMs = Long.MIN_VALUE;
+
+        long startTimeMs;
+        boolean isOpen;
+        boolean hasFailed;
+    }
 
     private final ReplicaState replica;
     private final ShardContext shard;
-    private final ForwardingClients clients;
+    private final BatchForwarder forwarder;
+    private final Succession succession;
+    private final Ingress ingress;
     private final Runnable resumeLater;
-
-    /** By broker ID, when each peer last led the partition or forwarded one of its batches. */
-    private final Map<Integer, Long> peerTimesMs = new TreeMap<>();
-
-    /** Since the last election of this replica. */
-    private final UnsequencedProducers producers = new UnsequencedProducers();
-
-    private int electionEpoch = RejectionHistory.NO_EPOCH;
-
-    /** Until then, clients may change to this replica even if {@link #peerTimesMs} is empty. */
-    private long clientChangeEndMs = Long.MIN_VALUE;
-
-    /** The peers have completed the batches that reached them before this time. */
-    private long flushedTimeMs = Long.MIN_VALUE;
-
-    private long flushStartMs = Long.MIN_VALUE;
-
-    /** The IDs of the peers that have not responded to the flush from {@link #flushStartMs}. */
-    private Set<Integer> awaitedPeerIds = Set.of();
+    private final Map<FlushKey, FlushState> flushes = new HashMap<>(0);
 
     /** {@code resumeLater} has the held batches decided again in a later task. */
-    HandoverBarrier(ReplicaState replica, ForwardingClients clients, Runnable resumeLater) {
+    HandoverBarrier(ReplicaState replica, BatchForwarder forwarder, Succession succession, Runnable resumeLater) {
         this.replica = replica;
         this.shard = replica.getShard();
-        this.clients = clients;
+        this.forwarder = forwarder;
+        this.succession = succession;
+        this.ingress = succession.onElected();
         this.resumeLater = resumeLater;
     }
 
-    /** The last leader epoch of this replica. */
-    int getElectionEpoch() {
-        return electionEpoch;
+    Ingress getIngress() {
+        return ingress;
     }
 
-    Set<ClientActivity> listProducers() {
-        return producers.listConnections();
-    }
-
-    void recordPeer(int brokerId) {
-        if (brokerId != PartitionInfo.NO_BROKER && brokerId != shard.getBrokerId()) {
-            peerTimesMs.put(brokerId, shard.getTimeMs());
+    /** Returns null if the batch may be appended now. It is from a client of this broker or another. */
+    @Nullable
+    Decision checkBatch(IncomingBatch batch) {
+        // A client that timed out would retry on a new connection, whose first batch would wait again.
+        boolean canWait = batch.canWait(Math.min(LONG_WAIT_MS, batch.timeoutMs / 2));
+        FormerLeaders formerLeaders = ingress.findFormerLeaders();
+        if (formerLeaders == null) {
+            if (canWait && !succession.isPredecessorFenced()) {
+                return Wait.FORWARDED_BATCHES;
+            }
+            formerLeaders = ingress.inheritFormerLeaders(FormerLeaders.createLostList());
         }
-    }
-
-    void onElected() {
-        electionEpoch = replica.getInfo().leaderEpoch();
-        clientChangeEndMs = mayHaveFormerLeader() ? shard.getTimeMs() + STALE_METADATA_MS : Long.MIN_VALUE;
-        producers.removeAll();
-        flushedTimeMs = Long.MIN_VALUE;
-        flushStartMs = Long.MIN_VALUE;
-        awaitedPeerIds = Set.of();
-    }
-
-    /** Returns whether earlier batches of {@code client} may be incomplete on a peer, and if so starts a flush. */
-    boolean mustWait(ClientActivity client, long arrivalTimeMs) {
-        long firstTimeMs = producers.recordBatch(client, arrivalTimeMs);
-        long transitEndMs = firstTimeMs + TRANSIT_TIME_MS;
-        if (firstTimeMs == Long.MIN_VALUE
-                || transitEndMs < flushedTimeMs
-                || electionEpoch == RejectionHistory.NO_EPOCH) {
-            return false;
+        long nowMs = shard.getLoop().getClock().getMonotonicMs();
+        int receiverId = shard.getBrokerId();
+        if (batch.callback instanceof ForwardedAppend forwarded) {
+            receiverId = forwarded.request.brokerId();
+            if (batch.ingressEpoch < formerLeaders.getMinEpoch(receiverId, nowMs)) {
+                CodeProbes.recordHit("replication.fenced_batch_refused");
+                return NOT_LEADER;
+            }
+            if (batch.isOrdered) {
+                return null;
+            }
+        } else if (ingress.mayBeOvertaken(batch)) {
+            return refuseOwnBatch(batch);
+        } else if (ingress.isOrdered(batch)) {
+            batch.isOrdered = true;
+            return null;
         }
-        long nowMs = shard.getTimeMs();
-        peerTimesMs.values().removeIf(timeMs -> timeMs < nowMs - STALE_METADATA_MS);
-        if (peerTimesMs.isEmpty() && nowMs >= clientChangeEndMs) {
-            producers.markOrdered(client);
-            return false;
-        }
-        settleFlush();
-        if (transitEndMs >= flushedTimeMs && transitEndMs < nowMs && awaitedPeerIds.isEmpty()) {
-            startFlush();
-            settleFlush();
-        }
-        return transitEndMs >= flushedTimeMs;
-    }
-
-    /** One flush at a time serves all connections. A peer that does not respond forwards no old batch either. */
-    private void startFlush() {
-        CodeProbes.recordHit("replication.former_leaders_flushed");
-        Set<Integer> peerIds = new HashSet<>();
-        awaitedPeerIds = peerIds;
-        flushStartMs = shard.getTimeMs();
-        int leaderEpoch = electionEpoch;
-        for (int peerId : peerTimesMs.keySet()) {
-            BrokerInfo peer = shard.findBroker(peerId);
-            if (peer != null && !peer.fenced()) {
-                peerIds.add(peerId);
-                clients.getClient(peer, replica.getId())
-                        .sendWhenReady(requestId -> new Flush(requestId, replica.getId(), leaderEpoch), () -> {
-                            peerIds.remove(peerId);
-                            resumeLater.run();
-                        });
+        boolean mustWait = false;
+        for (int brokerId : formerLeaders.listBrokersBelow(batch.ingressEpoch, receiverId, nowMs)) {
+            FlushState flush =
+                    flushes.computeIfAbsent(new FlushKey(brokerId, batch.ingressEpoch), _ -> new FlushState());
+            if (batch.arrivalTimeMs + TRANSIT_TIME_MS < flush.flushedTimeMs) {
+                continue;
+            }
+            BrokerInfo peer = shard.findBroker(brokerId);
+            if (canWait && !flush.hasFailed && peer != null && !peer.fenced()) {
+                mustWait = true;
+                advanceFlush(flush, peer, batch);
+            } else {
+                CodeProbes.recordHit("replication.former_leader_fenced");
+                ingress.fenceBroker(brokerId);
             }
         }
+        if (mustWait) {
+            return Wait.FORWARDED_BATCHES;
+        }
+        if (batch.isForwarded()) {
+            batch.isOrdered = true;
+        } else {
+            ingress.markOrdered(batch);
+        }
+        return null;
     }
 
-    private void settleFlush() {
-        if (awaitedPeerIds.stream().map(shard::findBroker).allMatch(peer -> peer == null || peer.fenced())) {
-            awaitedPeerIds = Set.of();
-            flushedTimeMs = flushStartMs;
+    /** Only a new connection is certain to have no input from before an outage or a backlog. */
+    private Decision refuseOwnBatch(IncomingBatch batch) {
+        CodeProbes.recordHit("replication.overtaken_batch_refused");
+        AppendOrigin origin = Objects.requireNonNull(batch.origin);
+        if (ingress.hasOldConnection(batch)
+                || origin.minArrivalTimeMs() < origin.arrivalTimeMs() - ClientActivity.MAX_READ_DELAY_MS) {
+            origin.client().requestClose();
         }
+        return NOT_LEADER;
     }
 
-    /**
-     * The leader of a deleted topic of the same name counts, because it forwards batches that are addressed by name.
-     */
-    private boolean mayHaveFormerLeader() {
-        PartitionInfo info = replica.getInfo();
-        TopicCreation creation = replica.getTopic().creation();
-        if (creation == null || creation.hasPredecessor()) {
-            return info.leaderEpoch() > 0;
+    private void advanceFlush(FlushState flush, BrokerInfo peer, IncomingBatch batch) {
+        long nowMs = shard.getTimeMs();
+        if (flush.isOpen && nowMs - flush.startTimeMs > STALL_TIME_MS) {
+            forwarder.getClientInput().recordStalledFlush();
         }
-        // A partition that was added later can start at a higher leader epoch.
-        return info.leaderEpoch() > creation.leaderEpoch() && info.partitionEpoch() > 0;
+        if (flush.isOpen || nowMs <= batch.arrivalTimeMs + TRANSIT_TIME_MS) {
+            return;
+        }
+        CodeProbes.recordHit("replication.former_leaders_flushed");
+        flush.isOpen = true;
+        flush.startTimeMs = nowMs;
+        int ingressEpoch = batch.ingressEpoch;
+        forwarder
+                .getClients()
+                .getClient(peer, replica.getId())
+                .sendWhenReady(
+                        ProtocolVersions.ACKNOWLEDGED_FORWARDING,
+                        requestId -> new Flush(requestId, replica.getId(), ingressEpoch),
+                        response -> {
+                            flush.isOpen = false;
+                            flush.hasFailed = !ForwardingClient.isCompleted(response);
+                            if (!flush.hasFailed) {
+                                flush.flushedTimeMs = nowMs;
+                            }
+                            resumeLater.run();
+                        });
     }
 }

@@ -83,8 +83,17 @@ final class IncomingBatch implements AppendCallback {
     /** Whether a later request of the same producer was admitted while this batch waited for its predecessor. */
     boolean delaysResponse;
 
-    /** Whether the batch has its result, which may still wait for an announcement. */
-    boolean isComplete;
+    /** Null until a batch of this broker's client has its {@link #ingressEpoch}. */
+    @Nullable
+    Ingress ingress;
+
+    int ingressEpoch;
+
+    /** Whether the batch's connection has passed the {@link HandoverBarrier} with this ingress epoch. */
+    boolean isOrdered;
+
+    /** Whether the batch may have arrived before a flush that did not wait for it. */
+    boolean hasMissedFlush;
 
     IncomingBatch(
             PartitionId partitionId,
@@ -113,6 +122,8 @@ final class IncomingBatch implements AppendCallback {
                     new BatchIdentity(RecordBatches.NO_PRODUCER_ID, (short) -1, -1, forwarded.request.clientChecksum());
             this.wasAppended = forwarded.request.wasAppended();
             this.hasEarlierPosition = forwarded.request.hasEarlierPosition();
+            this.ingressEpoch = forwarded.request.ingressEpoch();
+            this.isOrdered = forwarded.request.isOrdered();
         } else {
             this.identity = BatchIdentity.readIdentity(source, index, length);
         }
@@ -164,8 +175,7 @@ final class IncomingBatch implements AppendCallback {
 
     /** Returns whether the batch may still be held if its wait is limited to {@code limitMs}. */
     boolean canWait(long limitMs) {
-        long maxWaitMs = isForwarded() ? Math.min(timeoutMs, ForwardedAppend.MAX_WAIT_MS) : timeoutMs;
-        return !shard.areReadsStopped() && shard.getTimeMs() - arrivalTimeMs < Math.min(limitMs, maxWaitMs);
+        return !shard.areReadsStopped() && shard.getTimeMs() - arrivalTimeMs < Math.min(limitMs, timeoutMs);
     }
 
     private void releaseBytes() {
@@ -197,7 +207,6 @@ final class IncomingBatch implements AppendCallback {
         PartitionError error = mayBeStored && cause == PartitionError.NOT_LEADER_OR_FOLLOWER
                 ? PartitionError.REQUEST_TIMED_OUT
                 : cause;
-        isComplete = true;
         releaseBytes();
         RetryOrder order = findRetryOrder();
         if (origin != null && order != null && error == PartitionError.EARLIER_BATCH_REJECTED) {
@@ -230,7 +239,6 @@ final class IncomingBatch implements AppendCallback {
     @Override
     public void onAppendComplete(PartitionError error, long baseOffset, long logAppendTimeMs) {
         if (error == PartitionError.NONE || kind.hasSequences()) {
-            isComplete = true;
             callback.onAppendComplete(error, baseOffset, logAppendTimeMs);
         } else {
             rejectBatch(error, RejectionHistory.NO_EPOCH);

@@ -6,8 +6,11 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.ClientActivity;
 import io.runflat.replication.protocol.ForwardingMessages.Announcement;
 import io.runflat.replication.state.ShardContext;
+import io.runflat.transport.ProtocolVersions;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -17,12 +20,12 @@ import java.util.stream.Stream;
  * keep that order on another connection; see {@link AnnouncedOrders}. Owned by the shard's event loop.
  */
 final class RetryAnnouncer {
-    private record Delivery(PartitionId partitionId, CompletableFuture<Void> completion) {}
+    private record Delivery(CompletableFuture<Void> completion) {}
 
     private final ShardContext shard;
     private final ForwardingClients clients;
     private final AnnouncedOrders orders;
-    private final Set<Delivery> openDeliveries = new LinkedHashSet<>();
+    private final Map<PartitionId, Set<Delivery>> openDeliveries = new HashMap<>();
 
     RetryAnnouncer(ShardContext shard, ForwardingClients clients) {
         this.shard = shard;
@@ -45,8 +48,7 @@ final class RetryAnnouncer {
     }
 
     List<CompletableFuture<Void>> listOpenDeliveries(PartitionId partitionId) {
-        return openDeliveries.stream()
-                .filter(delivery -> delivery.partitionId.equals(partitionId))
+        return openDeliveries.getOrDefault(partitionId, Set.of()).stream()
                 .map(Delivery::completion)
                 .toList();
     }
@@ -62,13 +64,20 @@ final class RetryAnnouncer {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Void> completion = new CompletableFuture<>();
-        Delivery delivery = new Delivery(partitionId, completion);
-        openDeliveries.add(delivery);
+        Set<Delivery> deliveries = openDeliveries.computeIfAbsent(partitionId, _ -> new LinkedHashSet<>());
+        Delivery delivery = new Delivery(completion);
+        deliveries.add(delivery);
         clients.getClient(peer, partitionId)
-                .sendWhenReady(requestId -> new Announcement(requestId, partitionId, checksums), () -> {
-                    openDeliveries.remove(delivery);
-                    completion.complete(null);
-                });
+                .sendWhenReady(
+                        ProtocolVersions.ACKNOWLEDGED_FORWARDING,
+                        requestId -> new Announcement(requestId, partitionId, checksums),
+                        _ -> {
+                            deliveries.remove(delivery);
+                            if (deliveries.isEmpty()) {
+                                openDeliveries.remove(partitionId);
+                            }
+                            completion.complete(null);
+                        });
         return completion;
     }
 }

@@ -18,6 +18,7 @@ import io.runflat.replication.admission.Decision.Wait;
 import io.runflat.replication.leader.Leader;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.PartitionLog;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +27,21 @@ import org.jspecify.annotations.Nullable;
  * {@code check} method returns null if it has no objection to an append.
  */
 final class RetryOrdering {
+    /** Outlasts a paced handover and the election after its timeout. */
+    private static final long ELECTION_WAIT_MS = 2_000;
+
     private final ReplicaState replica;
     private final PartitionLog log;
     private final BatchForwarder forwarder;
     private final BooleanSupplier isLeadershipExpected;
     private final DirectBatches directBatches;
-    private final HandoverBarrier barrier;
-    private long resignationTimeMs = BatchForwarder.NEVER_LED;
+    private final Succession succession;
+    private final Runnable resumeLater;
+
+    /** Null unless this replica leads. */
+    private @Nullable HandoverBarrier barrier;
+
+    private boolean isReplicaClosed;
 
     RetryOrdering(
             ReplicaState replica,
@@ -44,22 +53,35 @@ final class RetryOrdering {
         this.forwarder = forwarder;
         this.isLeadershipExpected = isLeadershipExpected;
         this.directBatches = new DirectBatches(replica.getShard());
-        this.barrier = new HandoverBarrier(replica, forwarder.getClients(), resumeLater);
+        this.succession = new Succession(replica, forwarder, resumeLater);
+        this.resumeLater = resumeLater;
     }
 
-    HandoverBarrier getBarrier() {
-        return barrier;
+    Succession getSuccession() {
+        return succession;
+    }
+
+    void onElected() {
+        barrier = new HandoverBarrier(replica, forwarder, succession, resumeLater);
     }
 
     void onLeaderResigned() {
+        barrier = null;
         replica.getUnsequencedProducers().removeAll();
-        resignationTimeMs = replica.getShard().getLoop().getClock().getMonotonicMs();
+        forwarder.getIngresses().onResigned(replica.getId());
+    }
+
+    void onReplicaClosed() {
+        isReplicaClosed = true;
     }
 
     void recordArrivalAtLeader(IncomingBatch batch) {
-        if (batch.origin != null && !batch.kind.hasSequences() && !batch.isForwarded()) {
+        if (batch.origin != null && !batch.kind.hasSequences() && !batch.isForwarded() && !batch.hasReachedLeader) {
             batch.hasReachedLeader = true;
             replica.getUnsequencedProducers().recordBatch(batch.origin.client(), batch.arrivalTimeMs);
+            if (batch.isForwardable()) {
+                Objects.requireNonNull(barrier).getIngress().assignEpoch(batch);
+            }
         }
     }
 
@@ -68,14 +90,9 @@ final class RetryOrdering {
         if (batch.callback instanceof ForwardedAppend forwarded) {
             forwarded.reportPosition(
                     RecordBatches.getLeaderEpoch(batch.source, batch.index), baseOffset, logAppendTimeMs);
-            barrier.recordPeer(forwarded.request.brokerId());
         } else if (batch.reversesRetries()) {
             directBatches.addBatch(batch.identity.checksum());
         }
-    }
-
-    void redirectBatch(IncomingBatch batch) {
-        forwarder.redirectBatch(batch, resignationTimeMs);
     }
 
     Decision decideWithoutLeader(IncomingBatch batch) {
@@ -83,8 +100,15 @@ final class RetryOrdering {
         if (forwardingDecision != null) {
             return forwardingDecision;
         }
-        if (mustWaitForFormerLeaders(batch)) {
-            return Wait.FORWARDED_BATCHES;
+        if (batch.isForwardable() && (batch.ingress != null || isReplicaClosed)) {
+            return new Redirect();
+        }
+        if (batch.isForwardable() && succession.mayBeElected()) {
+            // Only the election's result tells the batch's ingress epoch.
+            return batch.canWait(ELECTION_WAIT_MS) ? Wait.ELECTION : NOT_LEADER;
+        }
+        if (batch.isForwardable() && forwarder.getIngresses().findIngress(replica.getId()) != null) {
+            return new Redirect();
         }
         return isLeadershipExpected.getAsBoolean() && !batch.overtakesRetry() && batch.canWait(SHORT_WAIT_MS)
                 ? Wait.ELECTION
@@ -108,8 +132,12 @@ final class RetryOrdering {
             return batch.canWait(LONG_WAIT_MS) ? Wait.ELECTION : NOT_LEADER;
         }
         // A re-elected leader may still be forwarding an earlier batch, which must be stored first.
-        boolean mustWait = forwarder.hasOpenPredecessor(batch) && batch.canWait(LONG_WAIT_MS);
-        return mustWait || mustWaitForFormerLeaders(batch) ? Wait.FORWARDED_BATCHES : null;
+        if (forwarder.hasOpenPredecessor(batch)) {
+            return batch.canWait(LONG_WAIT_MS) ? Wait.FORWARDED_BATCHES : NOT_LEADER;
+        }
+        return batch.isForwardable() || batch.isForwarded()
+                ? Objects.requireNonNull(barrier).checkBatch(batch)
+                : null;
     }
 
     /** Returns null unless the batch was forwarded and cannot be appended now, or its client will get no response. */
@@ -180,14 +208,6 @@ final class RetryOrdering {
         return batch.canWait(LONG_WAIT_MS) ? Wait.PREDECESSOR : new Reject(PartitionError.EARLIER_BATCH_REJECTED);
     }
 
-    /** A client that timed out would retry on a new connection, whose first batch would wait again. */
-    private boolean mustWaitForFormerLeaders(IncomingBatch batch) {
-        return batch.origin != null
-                && batch.isForwardable()
-                && barrier.mustWait(batch.origin.client(), batch.arrivalTimeMs)
-                && batch.canWait(Math.min(LONG_WAIT_MS, batch.timeoutMs / 2));
-    }
-
     void adoptRetryOrder(IncomingBatch batch) {
         if (batch.reversesRetries()) {
             forwarder.getAnnouncer().getOrders().adoptOrder(batch, directBatches::containsBatch);
@@ -215,7 +235,7 @@ final class RetryOrdering {
             });
         }
         if (batch.wasAppended) {
-            redirectBatch(batch);
+            forwarder.redirectBatch(batch);
         } else {
             batch.failAppend(error);
         }

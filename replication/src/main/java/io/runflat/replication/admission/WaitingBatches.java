@@ -19,10 +19,6 @@ final class WaitingBatches {
         return batches.isEmpty();
     }
 
-    List<IncomingBatch> listBatches() {
-        return List.copyOf(batches);
-    }
-
     boolean containsReason(Wait reason) {
         return reasons.contains(reason);
     }

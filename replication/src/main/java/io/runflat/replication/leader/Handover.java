@@ -1,11 +1,15 @@
 package io.runflat.replication.leader;
 
 import io.runflat.common.CodeProbes;
+import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
+import java.util.List;
 
 /**
  * Times one leader's response to the controller's request for a handover.
@@ -26,19 +30,33 @@ final class Handover {
      */
     private static final long COMMIT_WAIT_MS = 300;
 
+    /** A preparation that takes longer waits for a backlog. The controller's shortest timeout is three times this. */
+    private static final long EXTENSION_DELAY_MS = 100;
+
+    private static final long EXTENSION_INTERVAL_MS = 300;
+
     private final ReplicaState replica;
     private final ShardContext shard;
     private final WalBypassPolicy bypassPolicy;
+    private final ProposalBatcher batcher;
+    private TargetPreparation preparation = () -> TargetPreparation.State.PENDING;
+    private boolean prepared;
+    private long nextExtensionMs;
     private int target = PartitionInfo.NO_BROKER;
     private boolean deferred;
     private long drainStartMs;
     private long lastProgressMs;
     private long lastCommittedOffset;
 
-    Handover(ReplicaState replica, WalBypassPolicy bypassPolicy) {
+    Handover(ReplicaState replica, WalBypassPolicy bypassPolicy, ProposalBatcher batcher) {
+        this.batcher = batcher;
         this.bypassPolicy = bypassPolicy;
         this.replica = replica;
         this.shard = replica.getShard();
+    }
+
+    void setPreparation(TargetPreparation newPreparation) {
+        preparation = newPreparation;
     }
 
     /** Called after each change of the partition, and on each tick while {@link #needsTick}. */
@@ -59,13 +77,23 @@ final class Handover {
             }
             // The controller withdraws the request when the disk has recovered, possibly in a later image.
             deferred = (isDeferrable() || (deferred && isLeaderHealthy()))
-                    && replica.getUnsequencedProducers().hasOpenConnection()
+                    && replica.getUnsequencedProducers().hasOpenConnection(nowMs)
                     && nowMs - lastProgressMs < MAX_BLOCKED_MS;
             if (!deferred) {
                 drainStartMs = shard.getHandoverPacer().reserveStartMs(nowMs);
+                nextExtensionMs = nowMs + EXTENSION_DELAY_MS;
             } else if (isNewRequest) {
                 CodeProbes.recordHit("replication.handover_deferred");
             }
+        }
+        boolean wasPrepared = prepared;
+        TargetPreparation.State state = isStarted() ? preparation.prepareTarget() : TargetPreparation.State.PENDING;
+        prepared = state == TargetPreparation.State.ENDED;
+        if (prepared && !wasPrepared) {
+            drainStartMs = Math.max(drainStartMs, nowMs);
+        } else if (state == TargetPreparation.State.READING_INPUT && nowMs >= nextExtensionMs) {
+            nextExtensionMs = nowMs + EXTENSION_INTERVAL_MS;
+            requestExtension();
         }
     }
 
@@ -81,15 +109,31 @@ final class Handover {
     /** {@code isDrained} is whether all batches without a producer ID are committed. */
     boolean shouldComplete(boolean isDrained) {
         return (isDraining() && isDrained)
-                || (isStarted() && shard.getTimeMs() >= drainStartMs + COMMIT_WAIT_MS && isDeferrable());
+                || (prepared && shard.getTimeMs() >= drainStartMs + COMMIT_WAIT_MS && isDeferrable());
     }
 
     boolean needsTick() {
-        return deferred || isDrainPending();
+        return deferred || (isStarted() && !prepared) || isDrainPending();
     }
 
     private boolean isDrainPending() {
-        return isStarted() && shard.getTimeMs() < drainStartMs + Leader.DRAIN_TIMEOUT_MS;
+        return prepared && shard.getTimeMs() < drainStartMs + Leader.DRAIN_TIMEOUT_MS;
+    }
+
+    /** An election of an unprepared target would reject its backlog. */
+    private void requestExtension() {
+        if (shard.getImage().clusterVersion() >= ClusterVersion.HANDOVER_EXTENSIONS) {
+            PartitionInfo info = replica.getInfo();
+            batcher.submitProposal(
+                    new Proposal(
+                            replica.getId(),
+                            info.leaderEpoch(),
+                            info.partitionEpoch(),
+                            Action.EXTEND_HANDOVER,
+                            info.isr(),
+                            List.of()),
+                    _ -> {});
+        }
     }
 
     private boolean isDeferrable() {

@@ -84,7 +84,7 @@ public final class Leader implements OutboundStream.Listener {
         replicaSet.applyInfo(replica.getInfo(), shard.getTimeMs());
         this.self = Objects.requireNonNull(replicaSet.findReplica(shard.getBrokerId()), "The leader is not a replica");
         this.bypassPolicy = new WalBypassPolicy(replica, self, isrPolicy, proposer);
-        this.handover = new Handover(replica, bypassPolicy);
+        this.handover = new Handover(replica, bypassPolicy, batcher);
         // The time distinguishes two copies of one directory.
         log.appendEpochMarker(
                 epoch,
@@ -148,6 +148,20 @@ public final class Leader implements OutboundStream.Listener {
      */
     public boolean isDraining() {
         return handover.isDraining();
+    }
+
+    /** No handover starts before this call. */
+    public void setTargetPreparation(TargetPreparation preparation) {
+        handover.setPreparation(preparation);
+    }
+
+    /** Called when the {@link TargetPreparation} may have ended. */
+    public void onTargetPrepared() {
+        if (!resigned) {
+            handover.updateState(!pendingAppends.isEmpty());
+            proposeHandover();
+            tickTask.activate();
+        }
     }
 
     /** Called when a batch has no memory. Returns whether this call has started a bypass of the WAL. */

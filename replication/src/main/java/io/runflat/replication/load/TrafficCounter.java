@@ -40,7 +40,8 @@ public final class TrafficCounter {
                         replica.getLog().getRanges().isComplete()
                                 ? replica.getLog().getStoredBytes()
                                 : null,
-                        replica.getUnsequencedProducers().hasOpenConnection(),
+                        replica.getUnsequencedProducers()
+                                .hasOpenConnection(replica.getShard().getTimeMs()),
                         durationMs,
                         traffic);
     }

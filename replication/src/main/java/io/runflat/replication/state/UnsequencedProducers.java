@@ -1,48 +1,40 @@
 package io.runflat.replication.state;
 
 import io.runflat.replication.ClientActivity;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 
-/** The client connections that have sent one replica a batch without a producer ID. */
+/**
+ * Whether a client connection that has sent one replica a batch without a producer ID is open. Times are those of the
+ * shard.
+ */
 public final class UnsequencedProducers {
-    private static final int MIN_CLEANUP_COUNT = 16;
+    private static final int MAX_CONNECTION_COUNT = 4;
 
-    /** The values are in the shard's time. */
-    private Map<ClientActivity, Long> firstArrivalTimesMs = new HashMap<>();
+    /** A further connection counts as open for this time after its batch, which is the default idle timeout. */
+    private static final long UNTRACKED_TIMEOUT_MS = 600_000;
 
-    private int cleanupCount = MIN_CLEANUP_COUNT;
+    private final List<ClientActivity> connections = new ArrayList<>(0);
+    private long untrackedExpiryMs = Long.MIN_VALUE;
 
-    /** Returns the arrival time of the first batch of {@code client}. */
-    public long recordBatch(ClientActivity client, long arrivalTimeMs) {
-        Long firstTimeMs = firstArrivalTimesMs.get(client);
-        if (firstTimeMs != null) {
-            return firstTimeMs;
+    public void recordBatch(ClientActivity client, long nowMs) {
+        if (connections.contains(client)) {
+            return;
         }
-        if (firstArrivalTimesMs.size() >= cleanupCount) {
-            firstArrivalTimesMs.keySet().removeIf(ClientActivity::isClosed);
-            cleanupCount = MIN_CLEANUP_COUNT + 2 * firstArrivalTimesMs.size();
+        connections.removeIf(ClientActivity::isClosed);
+        if (connections.size() < MAX_CONNECTION_COUNT) {
+            connections.add(client);
+        } else {
+            untrackedExpiryMs = nowMs + UNTRACKED_TIMEOUT_MS;
         }
-        firstArrivalTimesMs.put(client, arrivalTimeMs);
-        return arrivalTimeMs;
     }
 
-    /** From now on, the first batch of {@code client} counts as older than any other event. */
-    public void markOrdered(ClientActivity client) {
-        firstArrivalTimesMs.put(client, Long.MIN_VALUE);
-    }
-
-    public Set<ClientActivity> listConnections() {
-        return Set.copyOf(firstArrivalTimesMs.keySet());
-    }
-
-    public boolean hasOpenConnection() {
-        return firstArrivalTimesMs.keySet().stream().anyMatch(client -> !client.isClosed());
+    public boolean hasOpenConnection(long nowMs) {
+        return nowMs < untrackedExpiryMs || connections.stream().anyMatch(client -> !client.isClosed());
     }
 
     public void removeAll() {
-        firstArrivalTimesMs = new HashMap<>();
-        cleanupCount = MIN_CLEANUP_COUNT;
+        connections.clear();
+        untrackedExpiryMs = Long.MIN_VALUE;
     }
 }

@@ -6,6 +6,8 @@ import io.runflat.common.PartitionId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** Checks that the first copies of a producer's batches are stored in the order of their creation. */
 final class OrderChecker {
@@ -18,15 +20,27 @@ final class OrderChecker {
     private OrderChecker() {}
 
     /**
-     * Idempotent producers always keep their order. Others keep it among the batches that they sent once and on the
-     * same connection, and, if {@code retriesKeepOrder}, among all except those of
-     * {@link ProducedBatch#permitOvertaking}.
+     * Idempotent producers always keep their order. Others keep it among the batches that they sent once: on one
+     * connection always, and across connections except for those of {@link ProducedBatch#exemptFromBarrier}. If
+     * {@code retriesKeepOrder}, they keep it among all except those of {@link ProducedBatch#permitOvertaking}.
      */
     static void checkOrder(List<ProducedBatch> batches, boolean retriesKeepOrder) {
+        checkOrder(
+                batches,
+                batch -> batch.stream.isIdempotent() || (retriesKeepOrder && !batch.mayBeOvertaken),
+                _ -> ANY_CONNECTION);
+        Predicate<ProducedBatch> isSingleAttempt = batch -> !batch.stream.isIdempotent() && batch.attemptCount <= 1;
+        checkOrder(batches, isSingleAttempt, batch -> batch.lastConnectionId);
+        checkOrder(batches, isSingleAttempt.and(batch -> !batch.isExemptFromBarrier), _ -> ANY_CONNECTION);
+    }
+
+    private static void checkOrder(
+            List<ProducedBatch> batches,
+            Predicate<ProducedBatch> isChecked,
+            ToLongFunction<ProducedBatch> getConnectionId) {
         Map<Scope, Position> previousPositions = new HashMap<>();
         for (ProducedBatch batch : batches) {
-            boolean totalOrder = batch.stream.isIdempotent() || (retriesKeepOrder && !batch.mayBeOvertaken);
-            if (!totalOrder && batch.attemptCount > 1) {
+            if (!isChecked.test(batch)) {
                 continue;
             }
             for (ProducedBatch.Commit commit : batch.commits) {
@@ -35,11 +49,7 @@ final class OrderChecker {
                 }
                 Position position = new Position(batch, commit.offset());
                 Position previous = previousPositions.put(
-                        new Scope(
-                                batch.stream,
-                                commit.partitionId(),
-                                totalOrder ? ANY_CONNECTION : batch.lastConnectionId),
-                        position);
+                        new Scope(batch.stream, commit.partitionId(), getConnectionId.applyAsLong(batch)), position);
                 if (previous != null) {
                     checkPromise(
                             previous.offset() < commit.offset(),

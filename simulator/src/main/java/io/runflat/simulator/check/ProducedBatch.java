@@ -30,6 +30,7 @@ public final class ProducedBatch {
     int attemptCount;
 
     boolean mayBeOvertaken;
+    boolean isExemptFromBarrier;
 
     /** The attempts whose error says that they were not appended. */
     int rejectionCount;
@@ -61,6 +62,11 @@ public final class ProducedBatch {
      */
     public void permitOvertaking() {
         mayBeOvertaken = true;
+    }
+
+    /** The attempt is outside the assumptions of the handover barrier; see spec/forwarding.pml. */
+    public void exemptFromBarrier() {
+        isExemptFromBarrier = true;
     }
 
     public int getAttemptCount() {

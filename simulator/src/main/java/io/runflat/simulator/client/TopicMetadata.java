@@ -71,6 +71,10 @@ public final class TopicMetadata {
         return leaderIds[index];
     }
 
+    public boolean ignoresLeaderEpochs() {
+        return ignoresLeaderEpochs;
+    }
+
     public int getLeaderEpoch(int index) {
         return ignoresLeaderEpochs ? NO_EPOCH : leaderEpochs[index];
     }

@@ -52,6 +52,7 @@ public final class SimulatedCluster {
     private long lastConnectionId;
     private long topicChangeIndex;
     private long acceptedLossVersion;
+    private int maxDelaySpikeMs;
 
     public SimulatedCluster(SimulationScheduler scheduler, SimulationConfig config, boolean isTiered) {
         this.scheduler = scheduler;
@@ -82,6 +83,15 @@ public final class SimulatedCluster {
     }
 
     /** Connects to a random shard. Network partitions do not affect clients, so they keep reaching deposed leaders. */
+    public void setDelaySpikes(double probability, int maxDelayMs) {
+        maxDelaySpikeMs = maxDelayMs;
+        network.setDelaySpikes(probability, maxDelayMs * 1_000_000L);
+    }
+
+    public int getMaxDelaySpikeMs() {
+        return maxDelaySpikeMs;
+    }
+
     public Connection connectClient(int brokerId, ConnectionListener listener) {
         String serviceName = SimulatedListener.getServiceName(random.nextInt(config.maxShardCount()));
         return clientTransport.connect(getBroker(brokerId).getEndpoint(), serviceName, clientLoop, listener);

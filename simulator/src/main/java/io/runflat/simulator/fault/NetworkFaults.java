@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 final class NetworkFaults {
     private static final Logger LOG = LoggerFactory.getLogger(NetworkFaults.class);
 
+    private final SimulatedCluster cluster;
     private final SimulatedNetwork network;
     private final FaultTimer timer;
     private final RandomGenerator random;
@@ -24,6 +25,7 @@ final class NetworkFaults {
     private final List<SimulatedBroker> brokers;
 
     NetworkFaults(SimulatedCluster cluster, FaultTimer timer) {
+        this.cluster = cluster;
         this.network = cluster.getNetwork();
         this.timer = timer;
         this.brokers = cluster.getBrokers();
@@ -75,8 +77,8 @@ final class NetworkFaults {
         double probability = random.nextDouble(0.01, 0.3);
         int maxDelayMs = Randomness.drawLogUniform(random, 5, 1_000);
         LOG.info("Delaying messages by up to {} ms with probability {}", maxDelayMs, probability);
-        network.setDelaySpikes(probability, maxDelayMs * 1_000_000L);
-        timer.scheduleEnd(() -> network.setDelaySpikes(0, 0));
+        cluster.setDelaySpikes(probability, maxDelayMs);
+        timer.scheduleEnd(() -> cluster.setDelaySpikes(0, 0));
     }
 
     /** Half of the slowdowns last until the end of the faults, which is long enough for a demotion. */

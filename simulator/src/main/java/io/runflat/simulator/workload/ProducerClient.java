@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Produces to all partitions of a topic over the Kafka protocol, and retries as its {@link ClientPolicy} says. */
 public final class ProducerClient extends SimulatedClient {
     private static final int SEQUENCE_RESTART_ONE_IN = 12;
+    private static final int REFRESH_ONE_IN = 2;
 
     final HistoryChecker history;
     final KafkaClient client;
@@ -79,6 +80,10 @@ public final class ProducerClient extends SimulatedClient {
             // PurgeTopicsFromProducing drops the topic's sequences, and keeps the producer ID and epoch.
             CodeProbes.recordHit("client.sequence_restarted");
             partitions.forEach(ProducerPartition::restartSequence);
+        }
+        if (!idempotent && !cluster.getConfig().scenario().hasSingleFaults() && random.nextInt(REFRESH_ONE_IN) == 0) {
+            // As after an error of another topic. The client then changes its leader with batches in flight.
+            metadata.requestRefresh();
         }
         partitions.forEach(ProducerPartition::createBatches);
         sendBatches();

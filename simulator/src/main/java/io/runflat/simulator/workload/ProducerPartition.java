@@ -3,6 +3,7 @@ package io.runflat.simulator.workload;
 import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.runflat.common.CodeProbes;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.simulator.check.BatchStream;
 import io.runflat.simulator.check.ProducedBatch;
 import io.runflat.simulator.check.ProducerStateChecker;
@@ -15,6 +16,7 @@ import io.runflat.simulator.cluster.Scenario;
 import io.runflat.simulator.cluster.SimulationConfig;
 import io.runflat.testkit.SimulatedProcess;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -31,6 +33,7 @@ final class ProducerPartition {
     private static final int MAX_BURST_COUNT = 5;
     private static final int MAX_UNACKNOWLEDGED_COUNT = 8;
     private static final int MAX_CONSECUTIVE_RACE_COUNT = 2;
+    private static final int MAX_TRANSIT_MS = 90;
     private static final int LARGE_BATCH_ONE_IN = 400;
 
     record Attempt(int partitionIndex, int brokerId, ProducedBatch batch) {}
@@ -53,6 +56,10 @@ final class ProducerPartition {
     private @Nullable ProducedBatch finalBatch;
     private int lastBrokerId = KafkaClient.NO_BROKER;
     private int inFlightCount;
+
+    /** The broker of each attempt in flight. */
+    private final List<Integer> inFlightBrokerIds = new ArrayList<>();
+
     private int consecutiveRaceCount;
     private long retryTimeMs;
     private boolean lastResponseSucceeded;
@@ -117,7 +124,7 @@ final class ProducerPartition {
         boolean leaderChanged = brokerId != lastBrokerId;
         draining = hasRequestsInFlight() && (draining || (leaderChanged && retryMode == RetryMode.AFTER_DRAIN));
         if (brokerId == KafkaClient.NO_BROKER
-                || !canSend(leaderChanged)
+                || !canSend(brokerId, leaderChanged)
                 || !producer.client.requireReadyConnection(brokerId)) {
             return null;
         }
@@ -139,7 +146,9 @@ final class ProducerPartition {
             }
             stream.encodeBatch(batch);
         }
+        checkBarrierAssumptions(batch, leaderChanged);
         inFlightCount++;
+        inFlightBrokerIds.add(brokerId);
         lastBrokerId = brokerId;
         lastResponseSucceeded &= !leaderChanged;
         if (oldest) {
@@ -154,6 +163,7 @@ final class ProducerPartition {
         Errors error = result == null ? Errors.NETWORK_EXCEPTION : Errors.forCode(result.errorCode());
         LOG.trace("Broker {} answers {} with {}", attempt.brokerId(), batch, error);
         inFlightCount--;
+        inFlightBrokerIds.remove(Integer.valueOf(attempt.brokerId()));
         boolean hinted = false;
         if (result != null) {
             producer.history.recordProduceResult(batch, error, result.baseOffset());
@@ -188,14 +198,31 @@ final class ProducerPartition {
         }
     }
 
-    private boolean canSend(boolean leaderChanged) {
+    /**
+     * The barrier assumes that a batch reaches its broker in time, that a client never returns to an earlier leader,
+     * and that it does not leave a broker that leads again.
+     */
+    private void checkBarrierAssumptions(ProducedBatch batch, boolean leaderChanged) {
+        PartitionInfo info =
+                producer.cluster.getCommittedImage().findPartition(producer.metadata.getPartitionId(index));
+        if (producer.metadata.ignoresLeaderEpochs() || producer.cluster.getMaxDelaySpikeMs() > MAX_TRANSIT_MS) {
+            batch.exemptFromBarrier();
+        }
+        if (leaderChanged && info != null && info.leader() == lastBrokerId) {
+            unacknowledged.stream().filter(ProducedBatch::isEncoded).forEach(ProducedBatch::exemptFromBarrier);
+        }
+    }
+
+    private boolean canSend(int brokerId, boolean leaderChanged) {
+        // Without idempotence, the limit is that of a connection.
+        int limitedCount = producer.idempotent ? inFlightCount : Collections.frequency(inFlightBrokerIds, brokerId);
         ProducedBatch next = queue.getFirst();
         boolean waitsForOlderBatch =
                 retryMode == RetryMode.ONE_AT_A_TIME && next.isEncoded() && !next.equals(unacknowledged.getFirst());
         return !draining
                 && !waitsForOlderBatch
                 && !(renumberingRequired && hasRequestsInFlight())
-                && inFlightCount
+                && limitedCount
                         < policy.getMaxInFlightCount(producer.idempotent, lastResponseSucceeded && !leaderChanged);
     }
 

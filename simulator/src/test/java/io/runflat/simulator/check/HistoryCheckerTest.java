@@ -62,6 +62,18 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void rejectsReorderingOfSingleAttemptsAcrossConnections() {
+        ProducedBatch first = createBatch(2);
+        first.lastConnectionId = 2;
+        acknowledgeBatch(createBatch(2), 0);
+        acknowledgeBatch(first, 2);
+        assertThatThrownBy(() -> history.checkCompleteHistory(false)).hasMessageContaining("reordered");
+
+        first.exemptFromBarrier();
+        history.checkCompleteHistory(false);
+    }
+
+    @Test
     void rejectsOvertakenRetryOnlyIfRetriesKeepOrder() {
         ProducedBatch first = createBatch(2);
         first.recordAttempt(1);

@@ -1,0 +1,97 @@
+package io.runflat.kafka.connection;
+
+import io.runflat.common.TopicId;
+import java.util.List;
+
+/**
+ * Up to which arrival time one connection's input has been dispatched, as the {@link InputBarrier} last saw it. Times
+ * are monotonic. Owned by the connection's loop.
+ */
+public final class InputProgress {
+    enum State {
+        /** All input up to the last poll of the socket is dispatched. */
+        EMPTY,
+        /** The input waits only for a thread. */
+        RUNNABLE,
+        /** The input waits for a quota. */
+        MUTED,
+        /** The input may wait for memory or for earlier responses, and so for a held batch. */
+        BLOCKED
+    }
+
+    /** The bits of the topics to which the connection has sent a batch that can be forwarded. */
+    private long topicMask;
+
+    private boolean hasProduced;
+
+    /** All further requests reach the socket at or after this time. */
+    private long dispatchedTimeMs = Long.MIN_VALUE;
+
+    /** Earlier input is dispatched or has been blocked. */
+    private long settledTimeMs = Long.MIN_VALUE;
+
+    /** Earlier input has reached its partitions, or is skipped. */
+    private long appendedTimeMs = Long.MIN_VALUE;
+
+    /** Becomes {@link #appendedTimeMs} once none of these requests is appending. */
+    private long nextAppendedTimeMs = Long.MIN_VALUE;
+
+    private List<QueuedResponse> appendingRequests = List.of();
+
+    /** Returns one of 64 bits. Topics that share one wait for each other's connections. */
+    static long getTopicBit(TopicId topicId) {
+        return 1L << ((topicId.hashCode() * 0x9E3779B9) >>> (Integer.SIZE - 6));
+    }
+
+    public void recordProduce(TopicId topicId, boolean canBeForwarded) {
+        hasProduced = true;
+        if (canBeForwarded) {
+            topicMask |= getTopicBit(topicId);
+        }
+    }
+
+    long getTopicMask() {
+        return topicMask;
+    }
+
+    long getDispatchedTimeMs() {
+        return dispatchedTimeMs;
+    }
+
+    /** The progress for the topics of {@link #getTopicMask}. */
+    long getAppendedTimeMs() {
+        return appendedTimeMs;
+    }
+
+    /** The progress for other topics. A connection with only idempotent batches delays none. */
+    long getSettledTimeMs() {
+        return hasProduced && topicMask == 0 ? Long.MAX_VALUE : settledTimeMs;
+    }
+
+    /** The connection had no input and no appending request at {@code timeMs}. */
+    void recordIdleTime(long timeMs) {
+        dispatchedTimeMs = Math.max(dispatchedTimeMs, timeMs);
+        settledTimeMs = Math.max(settledTimeMs, timeMs);
+        appendedTimeMs = Math.max(appendedTimeMs, timeMs);
+    }
+
+    /** Returns whether the connection is idle, and needs no update until it reads again. */
+    boolean updateProgress(InputBarrier.Input input, long polledNanos, boolean skipsBlockedInput) {
+        long polledTimeMs = Math.floorDiv(polledNanos, 1_000_000);
+        State state = input.getInputState(polledNanos);
+        long frameTimeMs = state == State.EMPTY ? polledTimeMs : Math.min(polledTimeMs, input.getMinSendTimeMs());
+        dispatchedTimeMs = Math.max(dispatchedTimeMs, frameTimeMs);
+        settledTimeMs = Math.max(settledTimeMs, state == State.RUNNABLE ? dispatchedTimeMs : polledTimeMs);
+        if (appendingRequests.stream().anyMatch(QueuedResponse::isAppending)) {
+            return false;
+        }
+        appendedTimeMs = Math.max(appendedTimeMs, nextAppendedTimeMs);
+        nextAppendedTimeMs = skipsBlockedInput && state != State.MUTED ? settledTimeMs : dispatchedTimeMs;
+        appendingRequests = topicMask == 0 ? List.of() : input.listAppendingRequests();
+        if (!appendingRequests.isEmpty()) {
+            return false;
+        }
+        appendedTimeMs = Math.max(appendedTimeMs, nextAppendedTimeMs);
+        return state == State.EMPTY;
+    }
+}
