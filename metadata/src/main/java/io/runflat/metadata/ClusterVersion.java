@@ -86,5 +86,8 @@ public final class ClusterVersion {
     /** A leader may extend the timeout of a handover while its target reads a backlog. */
     public static final int HANDOVER_EXTENSIONS = 5;
 
+    /** The offsets topic records that a coordinator has skipped changes of its transactional IDs. */
+    public static final int INVALIDATED_PRODUCERS = 5;
+
     private ClusterVersion() {}
 }
