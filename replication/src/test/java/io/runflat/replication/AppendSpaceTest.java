@@ -77,6 +77,26 @@ class AppendSpaceTest {
         cluster.waitUntil(() -> third.getLog().getSizeBytes() == 0);
     }
 
+    /** The leader is no copy then, so the removal of either follower would make every commit wait for its disk. */
+    @Test
+    void bypassKeepsAFollowerWithoutSpaceAndStopsTheLogInstead() {
+        enableTiering();
+        store.setCondition(Condition.DOWN);
+        commitKeys(100);
+        cluster.scheduler.runForMs(10_000);
+        first.setDiskStalled(true);
+        commitKeys(1);
+        cluster.waitUntil(() -> first.directory.getHealth() == DirectoryHealth.DEGRADED);
+        cluster.acceptCompletenessChanges();
+        commitKeys(1_000);
+        assertThat(first.getLog().getBypass().isActive()).isTrue();
+        setFreeSpace(150, third);
+        commitKeys(1);
+
+        assertThat(append()).isEqualTo(PartitionError.STORAGE_ERROR);
+        assertThat(cluster.proposals).allMatch(proposal -> proposal.isr().contains(3));
+    }
+
     @Test
     void followerWithoutSpaceLearnsOfTheTransactionEndThatLetsItCompact() {
         configureTopic(Map.of("cleanup.policy", "compact", "segment.bytes", "4096"));

@@ -58,6 +58,10 @@ final class DiskSpaceRun {
     private final RandomGenerator random;
     private final Cause cause;
     private final boolean isCompacted;
+
+    /** Whether the dirty ratio is 1, so that only a lack of space starts a further pass. */
+    private final boolean compactsOnlyForSpace;
+
     private final int valueBytes;
     private final SpaceHistory largeTopic;
     private final SpaceHistory smallTopic;
@@ -72,6 +76,7 @@ final class DiskSpaceRun {
         this.random = cluster.getScheduler().createRandom();
         this.cause = Cause.values()[Math.floorMod(seed, Cause.values().length)];
         this.isCompacted = cause == Cause.OPEN_TRANSACTION && random.nextBoolean();
+        this.compactsOnlyForSpace = isCompacted && random.nextBoolean();
         this.valueBytes = random.nextInt(2_000, 5_000);
         // With these names, the history compares the replicas' batches, but expects no particular content.
         this.largeTopic = new SpaceHistory(HistoryChecker.getTransactionTopicName(isCompacted));
@@ -110,13 +115,21 @@ final class DiskSpaceRun {
         long expiryTimeMs = abandonTransaction(largeTopic, random.nextInt(22_000, 28_000));
         startWriters();
         checker.requireContinuousWrites(smallTopic);
+        checker.prohibitFullDirectories();
         checker.waitForTransactionEnd(largeTopic, expiryTimeMs);
-        checkReclamation();
+        if (compactsOnlyForSpace) {
+            checker.waitForAcknowledgment(largeTopic, RECLAIM_TIMEOUT_MS);
+            checker.requireContinuousWrites(largeTopic);
+            checker.runForMs(4 * MAX_WAIT_MS);
+        } else {
+            checkReclamation();
+        }
     }
 
     private void runStoreOutage() {
         startWriters();
         checker.requireContinuousWrites(smallTopic);
+        checker.prohibitFullDirectories();
         tier.recordFaultStart();
         tier.getStore().setCondition(random.nextBoolean() ? Condition.DOWN : Condition.STALLED);
         checker.runForMs(random.nextInt(22_000, 28_000));
@@ -243,7 +256,7 @@ final class DiskSpaceRun {
         settings.put("commit.rule", random.nextInt(4) == 0 ? "all" : "quorum");
         if (isCompacted) {
             settings.put("cleanup.policy", "compact");
-            settings.put("min.cleanable.dirty.ratio", Double.toString(random.nextDouble(0.6)));
+            settings.put("min.cleanable.dirty.ratio", compactsOnlyForSpace ? "1" : "0.5");
         } else if (cause != Cause.UNLIMITED_RETENTION) {
             settings.put("remote.storage.enable", "true");
             settings.put("local.retention.ms", "300");

@@ -48,19 +48,28 @@ final class IsrPolicy {
         return hasEnoughMembers(_ -> true);
     }
 
+    /** During a bypass, the followers alone store each batch. */
     boolean haveFollowersSpace() {
+        if (replica.getLog().getBypass().isActive()) {
+            return countFollowers(follower -> follower.hasAppendSpace)
+                    >= replica.getInfo().minInsyncReplicas();
+        }
         return hasEnoughMembers(member -> member.hasAppendSpace);
     }
 
-    /** Counts the leader, and the available ISR members that satisfy {@code condition}. */
     private boolean hasEnoughMembers(Predicate<ReplicaProgress> condition) {
-        int memberCount = 0;
+        return 1 + countFollowers(condition) >= replica.getInfo().minInsyncReplicas();
+    }
+
+    /** Counts the available followers in the ISR that satisfy {@code condition}. */
+    private int countFollowers(Predicate<ReplicaProgress> condition) {
+        int followerCount = 0;
         for (ReplicaProgress member : replicaSet.getReplicas()) {
-            if (member.inIsr && (isSelf(member) || (isAvailable(member) && condition.test(member)))) {
-                memberCount++;
+            if (member.inIsr && !isSelf(member) && isAvailable(member) && condition.test(member)) {
+                followerCount++;
             }
         }
-        return memberCount >= replica.getInfo().minInsyncReplicas();
+        return followerCount;
     }
 
     /**
@@ -79,27 +88,23 @@ final class IsrPolicy {
     }
 
     private boolean isExcludedForSpace(ReplicaProgress follower) {
-        return !follower.hasAppendSpace
-                && hasEnoughMembers(member -> member.hasAppendSpace
-                        && isWritable(member)
-                        && !isLagging(member)
-                        && !hasDegradedDirectory(member));
+        if (follower.hasAppendSpace) {
+            return false;
+        }
+        // A leader on a degraded disk needs one more follower for a bypass.
+        int leaderCount = replica.hasDegradedDirectory() ? 0 : 1;
+        return leaderCount
+                        + countFollowers(member -> member.hasAppendSpace
+                                && isWritable(member)
+                                && !isLagging(member)
+                                && !hasDegradedDirectory(member))
+                >= replica.getInfo().minInsyncReplicas();
     }
 
     /** Returns whether enough followers have healthy disks to commit while the leader stores nothing. */
     boolean canCommitWithoutLeader() {
-        PartitionInfo info = replica.getInfo();
-        int followerCount = 0;
-        for (ReplicaProgress member : replicaSet.getReplicas()) {
-            if (member.inIsr
-                    && !isSelf(member)
-                    && isAvailable(member)
-                    && isWritable(member)
-                    && !hasDegradedDirectory(member)) {
-                followerCount++;
-            }
-        }
-        return followerCount >= info.getRequiredCopyCount();
+        return countFollowers(follower -> isWritable(follower) && !hasDegradedDirectory(follower))
+                >= replica.getInfo().getRequiredCopyCount();
     }
 
     /**

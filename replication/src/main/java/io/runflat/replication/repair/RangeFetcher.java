@@ -26,7 +26,7 @@ public final class RangeFetcher {
     private boolean stopped;
 
     private final class Sweeps {
-        private final ReaderPlan readerPlan = new ReaderPlan(replica.getLog());
+        private final ReaderPlan readerPlan = new ReaderPlan(replica);
         private final FetchSweep repair = new FetchSweep(
                 replica,
                 new RepairPlan(replica.getLog()),

@@ -1,14 +1,17 @@
 package io.runflat.replication.repair;
 
 import io.runflat.replication.protocol.RangeRequest;
+import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.AbsentRange;
+import io.runflat.storage.DataDirectory;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches from the absent offset at which a reader last waited. Other readers ask again when that range arrives. The
- * first fetch is small, so the wait is short. Later ones grow, so a long replay does not leave many small segments.
+ * first fetch is small, so the wait is short. Later ones grow within the spare space, so a long replay does not leave
+ * many small segments.
  */
 final class ReaderPlan implements FetchPlan {
     private static final long NO_OFFSET = -1;
@@ -16,12 +19,14 @@ final class ReaderPlan implements FetchPlan {
     private static final long MAX_FETCH_BYTES = 128 << 20;
 
     private final PartitionLog log;
+    private final DataDirectory directory;
     private long requestedOffset = NO_OFFSET;
     private long fetchBytes = MIN_FETCH_BYTES;
     private boolean hasFailed;
 
-    ReaderPlan(PartitionLog log) {
-        this.log = log;
+    ReaderPlan(ReplicaState replica) {
+        this.log = replica.getLog();
+        this.directory = replica.getDirectory();
     }
 
     void requestOffset(long offset) {
@@ -46,7 +51,8 @@ final class ReaderPlan implements FetchPlan {
     @Override
     public RangeFetch.@Nullable Target chooseTarget() {
         OffsetRange range = hasFailed ? null : findRequestedRange();
-        return range == null ? null : new RangeFetch.Target(range, RangeRequest.NO_ANCHOR, fetchBytes);
+        long maxBytes = Math.clamp(directory.getSpareBytes(), MIN_FETCH_BYTES, fetchBytes);
+        return range == null ? null : new RangeFetch.Target(range, RangeRequest.NO_ANCHOR, maxBytes);
     }
 
     @Override

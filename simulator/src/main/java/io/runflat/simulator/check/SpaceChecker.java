@@ -3,6 +3,7 @@ package io.runflat.simulator.check;
 import static io.runflat.simulator.check.SimulationViolations.checkPromise;
 
 import io.netty.buffer.Unpooled;
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.metadata.PartitionInfo;
@@ -24,8 +25,8 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 
 /**
- * The progress that a lack of disk space must not prevent. It uses the clients' histories and the sizes of the volumes,
- * and no broker's opinion of its space. Each method runs the simulation until its condition holds.
+ * The progress that a lack of disk space must not prevent. It uses the clients' histories and the sizes of the volumes.
+ * Each method runs the simulation until its condition holds.
  */
 public final class SpaceChecker {
     public static final long MAX_WAIT_MS = 5_000;
@@ -37,7 +38,7 @@ public final class SpaceChecker {
     private final SimulatedCluster cluster;
     private final SimulationScheduler scheduler;
     private final HistoryChecker history;
-    private final Map<SpaceHistory, Runnable> invariants = new LinkedHashMap<>();
+    private final Map<Object, Runnable> invariants = new LinkedHashMap<>();
 
     public SpaceChecker(SimulatedCluster cluster, HistoryChecker history) {
         this.cluster = cluster;
@@ -56,6 +57,25 @@ public final class SpaceChecker {
                         topic.getTopicName(),
                         topic.getLastTimeMs(),
                         listUsedBytes()));
+    }
+
+    /** From now on, no directory may stay full for {@link #MAX_WAIT_MS}. A pass's output can fill one briefly. */
+    public void prohibitFullDirectories() {
+        for (SimulatedBroker broker : cluster.getBrokers()) {
+            AtomicLong lastSpaceMs = new AtomicLong(scheduler.getNowMs());
+            invariants.put(broker, () -> {
+                if (broker.getDisks().stream()
+                        .map(broker::findDirectory)
+                        .noneMatch(directory -> directory != null && directory.getHealth() == DirectoryHealth.FULL)) {
+                    lastSpaceMs.set(scheduler.getNowMs());
+                }
+                checkPromise(
+                        scheduler.getNowMs() - lastSpaceMs.get() <= MAX_WAIT_MS,
+                        "Space: a backlog has kept %s full since %d ms",
+                        broker,
+                        lastSpaceMs.get());
+            });
+        }
     }
 
     public void permitWaits(SpaceHistory topic) {

@@ -1,0 +1,60 @@
+# Appends are admitted by the space of the quorum, and readers use any copy
+
+**Problem.** Testers (models) found eight hangs in which freeing space waited for an append or a backfill, and those waited for space. Earlier fixes had exempted one operation at a time.
+The invariant is now: reads, and work that frees space, never wait for an append or a local backfill.
+
+## Who decides
+
+| Option | Result |
+|---|---|
+| Each follower refuses batches when it is short of space | Rejected on paper. A refused batch blocks the abort behind it, and only the abort frees the space |
+| The leader withholds data from a follower without space | Rejected on paper. The stream would need the whole commit rule, with handover and reassignment targets |
+| Followers report one bit, the leader admits by it, and proposes to remove a follower that it does not need | Chosen. An ISR member stores everything until it is full, as before |
+
+A full follower stores uncommitted batches only while the metadata shows too few writable replicas. Every leader, also of 0.4.0, then admits no records, so this needs no message and no floor.
+Without a controller, that condition does not become true, and a follower without space cannot leave the ISR. Backlogs still stop by the reported bit.
+
+The offsets topic continues into a quarter of the reserve, so that groups can read a full cluster. It rejects a write at once rather than holding it, because a transaction's decision would overtake a held write.
+A control batch bypasses a full quorum only if its transaction is open in that log. Otherwise empty transactions could exhaust the reserve.
+
+## How much backlog
+
+The first design stopped a log at any backlog while less than two reserves were free. That would stop a tiny compacted topic for its whole `min.compaction.lag.ms`, and make a follower of a healthy tiered topic leave the ISR at every flush.
+The limit is therefore an eighth of the space that remains until the directory is full, like the dynamic thresholds of a switch's shared buffer. With n growing backlogs, 8/(8 + n) of a reserve stays free. A pass starts at half of the limit.
+
+## A slow leader
+
+Moving it after 15 s would resume the uploads, but can reorder a producer without idempotence. Letting a follower upload would need a second owner of the manifest.
+So the leader keeps uploading, and reads from its peers. During a bypass it adopts each head in memory, and journals it after the batches that it covers, like a log start.
+
+## Lookups
+
+A failed search returns the offset that it reached, and the next replica continues. Scanning an absent range through the peers would need no new field, but could read a whole replica.
+The maximum timestamp has no such offset. It is found by lookups of a minimum timestamp, with doubling steps from the last batch's: 3 lookups if that batch has the maximum, and about 130 at most.
+
+## Wrong guesses
+
+- A follower without space seemed to need only the existing skip every 60 s. The `DISK_SPACE` scenario showed that it cannot compact until a skip tells it of the abort, in 3 of 24 seeds. Behind an open transaction, it now skips every 5 s.
+- The leader first counted itself as a copy during a bypass. It would have removed a follower without space, which ends the bypass.
+- The scenario first prohibited any full directory beside a backlog. In 4 of 60 seeds, one was full briefly, for 0.1 to 1.1 s in the three that were traced. It now allows 5 s, like a small topic's wait.
+
+## Costs
+
+| Rule | Cost |
+|---|---|
+| The quorum's space | Protocol version 5, and 9 bytes per subscription and change. Beside older followers, their backlog still fills them |
+| The backlog limit | A follower with a backlog leaves the ISR one reserve earlier. A compacted log on a nearly full directory is rewritten for every sixteenth of the remaining space, and its writes wait for that. A long transaction there can time out |
+| Uploads from peers | While the leader's disk is degraded, each uploaded byte crosses the network once more, uncompressed |
+| Reads from peers | Without spare space, every reader of an absent range fetches it again, one request per shard at a time |
+
+An append with spare space reads two more flags. Throughput and latency were not measured.
+
+## Checks
+
+On 0.4.0, 33 of 40 `DISK_SPACE` seeds fail. `tools/mutations.toml` removes each rule under the names `space-*`.
+
+## Still open
+
+- A leader that alone cannot reach the store keeps its partitions. Their backlog stops only them.
+- A `compact,delete` topic that outruns compaction still exceeds `retention.bytes`, until its directory is nearly full. Throttling it earlier would stop healthy topics during every long pass of another log, open transaction or controller outage.
+- A lookup fails if it could match in a range that is lost on every replica, and the timestamps of a range that was lost before its backfill are unknown.
