@@ -153,9 +153,9 @@ inline readBatch() {
 }
 
 /* Ingress.mayBeOvertaken. */
-#define mayBeOvertaken (batch.ingressEpoch == 0 || batch.hasMissedFlush \
-    || (batch.ingressEpoch == ingressEpoch[batch.receiver] \
-        && (batch.hasOldConnection || (batch.isAmbiguous && refusesAmbiguousInput[batch.receiver]))))
+#define mayBeOvertaken (batch.ingressEpoch == 0 || batch.hasMissedFlush || batch.hasOldConnection \
+    || (batch.isAmbiguous \
+        && (refusesAmbiguousInput[batch.receiver] || batch.ingressEpoch < ingressEpoch[batch.receiver])))
 
 inline forwardBatch() {
     findBlocker(isPredecessor && other.state == QUEUED);
@@ -296,6 +296,9 @@ inline applyElection() {
     for (index : 0 .. attemptCount - 1) {
         if
         :: other.receiver == leader && isInput(other) ->
+#ifndef NO_EARLIER_AMBIGUITY
+            other.hasMissedFlush = other.hasMissedFlush || other.isAmbiguous;
+#endif
             other.isAmbiguous = wasLeader && other.state == UNREAD;
 #ifndef NO_CLOSE_AFTER_FENCE
             other.hasOldConnection = other.hasOldConnection || mayHaveMissedFlush

@@ -54,6 +54,7 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
 
     int discardedCount;
     ClientActivity lastClient;
+    long lastMinArrivalTimeMs;
     TransactionalClient lastTransactionalClient;
     String followerReadRack;
 
@@ -196,6 +197,7 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
             return;
         }
         lastClient = origin.client();
+        lastMinArrivalTimeMs = origin.minArrivalTimeMs();
         PartitionError error = isLeader() || forwardsBatches ? appendError : checkLeader(ANY_EPOCH);
         if (isLeader() && request.violatesTopicRules()) {
             callback.failAppend(PartitionError.TOPIC_RULE_VIOLATED);

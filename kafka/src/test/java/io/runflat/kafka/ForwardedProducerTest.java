@@ -9,6 +9,8 @@ import io.runflat.replication.PartitionError;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -110,6 +112,44 @@ class ForwardedProducerTest extends ProduceFixture {
             assertThat(client.isClosedWithin(5_000)).isFalse();
             assertThat(client.getUnparsedByteCount()).isOne();
         }
+    }
+
+    @Test
+    void closesTheConnectionOfAReelectedLeaderOnRequest() {
+        produceValue(1);
+        partition.lastClient.requestClose();
+        produceValue(2);
+
+        assertThat(client.isClosedWithin(150)).isTrue();
+    }
+
+    @Test
+    void metadataThatWaitsBehindABatchNamesTheLeaderAtTheEndOfTheWait() {
+        partition.autoCommit = false;
+        client.sendRequest(createProduce(topic, createBatch(1)), 13);
+        client.sendRequest(new MetadataRequestData().setTopics(null), 13);
+        client.sendRequest(createProduce(topic, createBatch(2)), 13);
+        broker.scheduler.runForMs(100);
+        assertThat(partition.batches).hasSize(2);
+        broker.setLeader(topic, 0, 2, TestBroker.LEADER_EPOCH + 1);
+        partition.commitBatches();
+        client.receiveResponse(ProduceResponseData.class);
+
+        MetadataResponseData response = client.receiveResponse(MetadataResponseData.class);
+        assertThat(response.topics().find(topic.name()).partitions().getFirst().leaderId())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void secondMetadataRequestBehindABatchBlocksNoLaterBatch() {
+        partition.autoCommit = false;
+        client.sendRequest(createProduce(topic, createBatch(1)), 13);
+        client.sendRequest(new MetadataRequestData().setTopics(null), 13);
+        client.sendRequest(new MetadataRequestData().setTopics(null), 13);
+        client.sendRequest(createProduce(topic, createBatch(2)), 13);
+        broker.scheduler.runForMs(100);
+
+        assertThat(partition.batches).hasSize(2);
     }
 
     @Test

@@ -58,6 +58,7 @@ class InputBarrierTest extends ProduceFixture {
             client.sendRequest(createProduce(topic, createBatch(1)), 13);
         }
         broker.scheduler.runForMs(100);
+        long flushTimeMs = getNowMs();
         AtomicInteger result = startBarrier(topic.id());
         broker.scheduler.runForMs(1_000);
         broker.clientInput.recordStalledFlush();
@@ -67,6 +68,17 @@ class InputBarrierTest extends ProduceFixture {
         partition.commitBatches();
         broker.scheduler.runForMs(100);
         assertThat(partition.batches).hasSize(1 + MAX_REQUEST_COUNT + 10);
+        assertThat(partition.lastMinArrivalTimeMs).isLessThan(flushTimeMs);
+    }
+
+    @Test
+    void laterRequestOfAnIdleConnectionIsNotDatedBeforeTheBarrier() {
+        long flushTimeMs = getNowMs();
+        AtomicInteger result = startBarrier(topic.id());
+        broker.scheduler.runUntil(() -> result.get() != NOT_REACHED, 1_000);
+        produceBatch(createBatch(2));
+
+        assertThat(partition.lastMinArrivalTimeMs).isGreaterThanOrEqualTo(flushTimeMs);
     }
 
     @Test

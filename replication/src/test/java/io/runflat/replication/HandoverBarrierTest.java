@@ -121,6 +121,19 @@ class HandoverBarrierTest {
         assertThat(formerLeader.readCommitted()).containsExactly(0L, 2L);
     }
 
+    @Test
+    void batchThatHasWaitedForTheElectionIsNotForwardedAfterTheNextOne() {
+        electLeader(2);
+        requestHandover(1);
+        cluster.waitUntil(this::isHandoverProposed);
+        AppendResult first = formerLeader.appendFromClient(1, CONNECTION_ID);
+        cluster.scheduler.runForMs(10);
+        completeHandover();
+        electLeader(3);
+
+        assertRejected(first);
+    }
+
     /** The client changes to broker 2 just before the leadership returns, and stays there. */
     @Test
     void batchThatHasWaitedForTheElectionDoesNotExemptItsSuccessorFromTheFlush() {

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -125,6 +126,10 @@ final class RequestDispatcher {
                 ? RequestClass.SASL
                 : RequestClass.classifyApi(RequestDecoder.getApiKey(frame));
         lastRequestClass = requestClass;
+        if (requestClass.isExclusive()) {
+            // This request would otherwise block the input that a flush awaits.
+            responses.runDeferredHandler();
+        }
         if (connection.isDraining() && !requestClass.hasEffectWithoutResponse()) {
             discardPendingFrame();
         } else if (connection.isDraining()
@@ -288,9 +293,21 @@ final class RequestDispatcher {
                 }
             });
             connection.getWorkerFlow().execute(() -> connection.getLoopFlow().execute(this::resume));
+        } else if (mustDeferHandler(decoded)) {
+            responses.deferHandler(() -> request.runStep(handler));
         } else {
             request.runStep(handler);
         }
+    }
+
+    /**
+     * Metadata that waited behind a held batch could send a producer without idempotence to a leader that has been
+     * replaced meanwhile. Its batches there could then pass those at the successor.
+     */
+    private boolean mustDeferHandler(DecodedRequest decoded) {
+        return decoded.api().key() == ApiKeys.METADATA
+                && connection.getInputProgress().getTopicMask() != 0
+                && responses.getRequestCount() > 1;
     }
 
     private boolean mustWaitForQuota(ProduceRequestData produce, DecodedRequest decoded, int sizeBytes) {

@@ -58,6 +58,9 @@ final class ResponseQueue {
     private @Nullable QueuedResponse fetchInFlight;
     private @Nullable QueuedResponse exclusiveResponse;
 
+    /** The handler of {@link #exclusiveResponse}, while it waits for the earlier responses. */
+    private @Nullable Runnable deferredHandler;
+
     // The responses that were written to the channel and that the socket has not accepted.
     private int unreadFetchCount;
     private int unreadOtherCount;
@@ -104,6 +107,20 @@ final class ResponseQueue {
         return requestClass.isExclusive()
                 && exclusiveResponse != null
                 && (exclusiveResponse.getOutcome() == null || !hasCapacity());
+    }
+
+    /** Runs the handler of the last request, which is exclusive, once the earlier responses are written. */
+    void deferHandler(Runnable handler) {
+        deferredHandler = handler;
+    }
+
+    /** Ends the wait of {@link #deferHandler}, if there is one. */
+    void runDeferredHandler() {
+        Runnable handler = deferredHandler;
+        deferredHandler = null;
+        if (handler != null) {
+            handler.run();
+        }
     }
 
     /** The number of requests whose response is not written yet. */
@@ -215,6 +232,7 @@ final class ResponseQueue {
     void writeResponses() {
         writeScheduled.set(false);
         if (!channel.isOpen()) {
+            runDeferredHandler();
             responses.removeIf(this::discardResponse);
             if (connection.isClosed()) {
                 releaseConnection();
@@ -227,6 +245,9 @@ final class ResponseQueue {
         boolean wroteLargeResponse = false;
         while (!responses.isEmpty()) {
             QueuedResponse response = responses.element();
+            if (response == exclusiveResponse) {
+                runDeferredHandler();
+            }
             QueuedResponse.Outcome outcome = response.getOutcome();
             if (outcome == null) {
                 break;

@@ -86,7 +86,7 @@ public final class BatchForwarder {
     void redirectBatch(IncomingBatch batch) {
         Ingress ingress = batch.isForwardable() ? ingresses.findIngress(batch.partitionId) : null;
         if (ingress != null) {
-            ingress.assignEpoch(batch);
+            ingress.prepareForwarding(batch);
         }
         QueueKey key = new QueueKey(batch);
         // A batch joins an open queue even if it will be rejected, so that rejections are recorded in their order.
@@ -130,7 +130,7 @@ public final class BatchForwarder {
 
     private boolean canForward(IncomingBatch batch) {
         return batch.ingress != null
-                && !batch.ingress.mayBeOvertaken(batch)
+                && !batch.hasMissedFlush
                 && !shard.areReadsStopped()
                 && !batch.violatesTopicRules
                 && batch.origin != null

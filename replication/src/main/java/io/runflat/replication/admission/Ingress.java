@@ -103,6 +103,7 @@ final class Ingress {
         formerLeaders = null;
         isElectionAnnounced = false;
         refusesAmbiguousInput = false;
+        flushedTimeMs = Math.max(flushedTimeMs, ambiguousUntilMs);
         ambiguousUntilMs = getNowMs();
         releaseSlot();
         continueEpoch(leaderEpoch);
@@ -147,7 +148,6 @@ final class Ingress {
     void onResigned() {
         inheritFormerLeaders(FormerLeaders.createLostList());
         resignationTimeMs = getNowMs();
-        refusesAmbiguousInput = true;
         setOwnExpiry(resignationTimeMs + FormerLeaders.RETENTION_MS);
         recordOutageEnd();
     }
@@ -171,6 +171,12 @@ final class Ingress {
             batch.ingressEpoch = epoch;
             batch.hasMissedFlush = origin.minArrivalTimeMs() < flushedTimeMs;
         }
+    }
+
+    /** Like {@link #assignEpoch}. No flush could recall a forwarded batch, so ambiguous input counts as missed. */
+    void prepareForwarding(IncomingBatch batch) {
+        assignEpoch(batch);
+        batch.hasMissedFlush |= batch.ingressEpoch == epoch && (isAmbiguous(batch) || hasOldConnection(batch));
     }
 
     /** A batch of {@code flushEpoch} will be stored without waiting for the remaining input from before the time. */
