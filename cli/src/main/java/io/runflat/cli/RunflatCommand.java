@@ -3,6 +3,7 @@ package io.runflat.cli;
 import io.runflat.cli.operator.BrokerCommand;
 import io.runflat.cli.operator.ClusterCommand;
 import io.runflat.cli.operator.LogCommand;
+import io.runflat.cli.operator.MirrorCommand;
 import io.runflat.cli.operator.PartitionCommand;
 import io.runflat.cli.operator.RemoteCommand;
 import io.runflat.cli.operator.UsageErrorHandler;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Command;
             PartitionCommand.class,
             LogCommand.class,
             RemoteCommand.class,
+            MirrorCommand.class,
             AotCacheCommand.class,
             CommandLine.HelpCommand.class
         })

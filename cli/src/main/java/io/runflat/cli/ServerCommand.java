@@ -60,6 +60,7 @@ final class ServerCommand implements Callable<Integer> {
                     PropertiesFile.readEntries(configFile, warningHandler), machine, warningHandler);
             if (isCheckOnly) {
                 DataDirectoryPaths.checkPaths(config.getDirectories());
+                config.listMirrorWarnings().forEach(warningHandler);
             }
         } catch (ConfigException e) {
             String.valueOf(e.getMessage())

@@ -35,22 +35,46 @@ class ServerCheckTest {
         String paths = Stream.of(names.split(","))
                 .map(name -> directory.resolve(name).toString())
                 .collect(Collectors.joining(","));
+        StringWriter output = new StringWriter();
+
+        int exitCode = runCheck("log.dirs=" + paths, output);
+
+        assertThat(output.toString()).contains(expectedText);
+        assertThat(exitCode).isEqualTo(expectedCode);
+        assertThat(directory.resolve("new")).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            log.message.timestamp.type          | LogAppendTime | true
+            log.message.timestamp.type          | CreateTime    | false
+            log.message.timestamp.before.max.ms | 1000          | true
+            log.message.timestamp.after.max.ms  | 1000          | true
+            log.retention.bytes                 | 1000000       | true
+            log.retention.bytes                 | -1            | false
+            """)
+    void checkWarnsOfDefaultsThatChangeMirroredRecords(String name, String value, boolean expectsWarning)
+            throws IOException {
+        StringWriter output = new StringWriter();
+
+        int exitCode = runCheck("log.dirs=%s%n%s=%s".formatted(directory.resolve("data"), name, value), output);
+
+        assertThat(output.toString().contains("warning: " + name))
+                .as("%s", output)
+                .isEqualTo(expectsWarning);
+        assertThat(exitCode).isZero();
+    }
+
+    private int runCheck(String additionalEntries, StringWriter output) throws IOException {
         Path configFile = Files.writeString(directory.resolve("node.properties"), """
                 process.roles=broker
                 node.id=1
                 cluster.id=test
                 controller.quorum.voters=100@localhost:9093
-                log.dirs=%s
-                """.formatted(paths));
-        StringWriter output = new StringWriter();
-
-        int exitCode = RunflatCommand.createCommandLine()
+                """ + additionalEntries);
+        return RunflatCommand.createCommandLine()
                 .setOut(new PrintWriter(output))
                 .setErr(new PrintWriter(output))
                 .execute("server", "--check", configFile.toString());
-
-        assertThat(output.toString()).contains(expectedText);
-        assertThat(exitCode).isEqualTo(expectedCode);
-        assertThat(directory.resolve("new")).doesNotExist();
     }
 }

@@ -97,6 +97,10 @@ final class ExternalCommand implements AutoCloseable {
         return this;
     }
 
+    int getExitCode() {
+        return process.exitValue();
+    }
+
     OutputStream getInput() {
         return process.getOutputStream();
     }

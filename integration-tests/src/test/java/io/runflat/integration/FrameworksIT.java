@@ -6,9 +6,7 @@ import static io.runflat.integration.WindowedCountApplication.OUTPUT_TOPIC;
 import static io.runflat.integration.WindowedCountApplication.WINDOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.bench.compare.KafkaLauncher;
 import io.runflat.local.Waits;
-import io.runflat.local.cluster.ClusterOptions;
 import io.runflat.local.cluster.LocalCluster;
 import io.runflat.local.cluster.Ports;
 import java.io.IOException;
@@ -20,24 +18,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.connect.cli.ConnectDistributed;
-import org.apache.kafka.connect.mirror.MirrorMaker;
-import org.apache.kafka.tools.consumer.group.ConsumerGroupCommand;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -47,10 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/**
- * Kafka Streams, Kafka Connect and MirrorMaker 2, unchanged. The tests run concurrently, since they mostly wait for
- * timers.
- */
+/** Kafka Streams and Kafka Connect, unchanged. The tests run concurrently, since they mostly wait for timers. */
 @Timeout(600)
 class FrameworksIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(4);
@@ -126,171 +113,6 @@ class FrameworksIT {
         try (ExternalCommand worker = startJava(ConnectDistributed.class, settings)) {
             waitForValue(worker, lines, () -> Files.readAllLines(output));
         }
-    }
-
-    /** Follows docs/operations/migration.md. */
-    @Test
-    @Execution(ExecutionMode.CONCURRENT)
-    void mirrorMakerMovesTopicsAndAGroupFromKafka() throws Exception {
-        ClusterOptions options = TestCluster.createOptions(Files.createDirectory(directory.resolve("kafka")), 3, 1)
-                .setStartTimeout(TIMEOUT)
-                .setLauncher(new KafkaLauncher(
-                        Path.of("target"),
-                        1L << 30,
-                        Map.of("broker.session.timeout.ms", "18000", "log.cleaner.backoff.ms", "500")));
-        try (LocalCluster kafka = LocalCluster.startCluster(options)) {
-            JavaClients source = new JavaClients(kafka.getBootstrapServers());
-            List<String> values = JavaClients.createValues(3 * RECORD_COUNT);
-            source.createTopic(new NewTopic("orders", 1, (short) 3));
-            source.createTopic(new NewTopic("prices", 2, (short) 3)
-                    .configs(Map.of("cleanup.policy", "compact", "compression.zstd.level", "6")));
-            source.produceValues("orders", values.subList(0, 2 * RECORD_COUNT), Map.of());
-            source.produceValues("prices", values, Map.of());
-            source.consumeValues("orders", "billing", 2 * RECORD_COUNT);
-            try (Admin admin = source.createAdmin()) {
-                // The offsets of the two clusters then differ.
-                admin.deleteRecords(Map.of(new TopicPartition("orders", 0), RecordsToDelete.beforeOffset(RECORD_COUNT)))
-                        .all()
-                        .get();
-            }
-
-            createUntranslatableOffsets(source);
-            // Key and value together exceed the producer's default max.request.size.
-            List<String> largeValues = List.of("v".repeat(1 << 20));
-            source.createTopic(new NewTopic("large", 1, (short) 3).configs(Map.of("max.message.bytes", "4000000")));
-            source.produceValues("large", largeValues, Map.of("max.request.size", 4_000_000));
-            List<String> compressedValues = createCompressedTopic(source);
-            List<String> committedValues = createTransactionalTopic(source);
-
-            try (ExternalCommand mirrorMaker = startJava(MirrorMaker.class, writeMirrorMakerSettings(kafka))) {
-                waitForValue(mirrorMaker, (long) RECORD_COUNT, () -> sumCommittedOffsets("billing"));
-                waitForValue(mirrorMaker, readValues(source, "prices"), () -> readValues(clients, "prices"));
-                waitForValue(mirrorMaker, List.of("key", "last"), () -> readValues(clients, "compacted"));
-                waitForValue(
-                        mirrorMaker, true, () -> readValues(clients, "large").equals(largeValues));
-                waitForValue(
-                        mirrorMaker,
-                        true,
-                        () -> readValues(clients, "compressed").contains(compressedValues.getLast()));
-                waitForValue(
-                        mirrorMaker, true, () -> readValues(clients, "payments").contains(committedValues.getLast()));
-                assertThat(readValues(clients, "payments")).isEqualTo(committedValues);
-                resetOffsetsAsDocumented(List.of("orders", "expired", "compacted"));
-                waitForValue(
-                        mirrorMaker,
-                        Map.of("orders-0", (long) RECORD_COUNT, "expired-0", 0L, "compacted-0", 0L),
-                        () -> readCommittedOffsets("billing"));
-            }
-            assertThat(clients.consumeValues("compacted", "billing", 2)).containsExactly("key", "last");
-            assertThat(readValues(clients, "orders")).isEqualTo(values.subList(RECORD_COUNT, 2 * RECORD_COUNT));
-            assertThat(describeSetting("prices", "cleanup.policy")).isEqualTo("compact");
-            assertThat(describeSetting("compressed", "retention.bytes")).isEqualTo("-1");
-            assertThat(readValues(clients, "compressed").equals(compressedValues))
-                    .as("Runflat holds every record of the compressed topic")
-                    .isTrue();
-            List<String> newValues = values.subList(2 * RECORD_COUNT, values.size());
-            clients.produceValues("orders", newValues, Map.of());
-            assertThat(clients.consumeValues("orders", "billing", RECORD_COUNT)).isEqualTo(newValues);
-        }
-    }
-
-    /** Returns the values, which fit {@code retention.bytes} only while they are compressed. */
-    private static List<String> createCompressedTopic(JavaClients source) throws Exception {
-        List<String> values = JavaClients.createValues(RECORD_COUNT).stream()
-                .map(value -> value + "v".repeat(10_000))
-                .toList();
-        source.createTopic(new NewTopic("compressed", 1, (short) 3)
-                .configs(Map.of("retention.bytes", "1048576", "segment.bytes", "1048576")));
-        source.produceValues("compressed", values, Map.of("compression.type", "gzip"));
-        return values;
-    }
-
-    /** Commits 800 values and aborts 200, in transactions of 100. Returns the committed values. */
-    private static List<String> createTransactionalTopic(JavaClients source) throws Exception {
-        source.createTopic(new NewTopic("payments", 1, (short) 3));
-        List<String> values = JavaClients.createValues(1_000);
-        List<String> committedValues = new ArrayList<>();
-        try (KafkaProducer<String, String> producer = source.createProducer(Map.of("transactional.id", "payments"))) {
-            producer.initTransactions();
-            for (int startIndex = 0; startIndex < values.size(); startIndex += 100) {
-                List<String> transactionValues = values.subList(startIndex, startIndex + 100);
-                producer.beginTransaction();
-                for (String value : transactionValues) {
-                    var _ = producer.send(new ProducerRecord<>("payments", value));
-                }
-                producer.flush();
-                if (startIndex % 500 == 200) {
-                    producer.abortTransaction();
-                } else {
-                    producer.commitTransaction();
-                    committedValues.addAll(transactionValues);
-                }
-            }
-        }
-        return committedValues;
-    }
-
-    /** Creates two partitions in which no record remains at or below the group's offset. */
-    private static void createUntranslatableOffsets(JavaClients source) throws Exception {
-        source.createTopic(new NewTopic("expired", 1, (short) 3));
-        source.createTopic(new NewTopic("compacted", 1, (short) 3)
-                .configs(Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0")));
-        for (String topic : List.of("expired", "compacted")) {
-            source.produceValues(topic, List.of("key"), Map.of());
-            source.consumeValues(topic, "billing", 1);
-        }
-        try (Admin admin = source.createAdmin()) {
-            admin.deleteRecords(Map.of(new TopicPartition("expired", 0), RecordsToDelete.beforeOffset(1)))
-                    .all()
-                    .get();
-        }
-        for (String value : List.of("key", "key", "last")) {
-            source.produceValues("compacted", List.of(value), Map.of());
-        }
-        assertThat(Waits.waitUntil(
-                        TIMEOUT, () -> source.readTopic("compacted").getFirst().offset() == 2))
-                .as("Kafka has compacted the topic")
-                .isTrue();
-    }
-
-    private static void resetOffsetsAsDocumented(List<String> topics) throws IOException {
-        String command = Files.readAllLines(Path.of("../docs/operations/migration.md")).stream()
-                .map(String::strip)
-                .filter(line -> line.startsWith("kafka-consumer-groups.sh ") && line.contains("--reset-offsets"))
-                .findFirst()
-                .orElseThrow()
-                .replace("runflat:9092", cluster.getBootstrapServers())
-                .replace("orders", String.join(" --topic ", topics));
-        ExternalCommand.runKafkaTool(
-                directory,
-                ConsumerGroupCommand.class,
-                Stream.of(command.split(" ")).skip(1).toList());
-    }
-
-    private static Path writeMirrorMakerSettings(LocalCluster kafka) throws IOException {
-        String page = Files.readString(Path.of("../docs/operations/migration.md"));
-        int startIndex = page.indexOf("clusters = ");
-        return Files.writeString(
-                directory.resolve("mm2.properties"),
-                page.substring(startIndex, page.indexOf("```", startIndex))
-                        .replace("kafka:9092", kafka.getBootstrapServers())
-                        .replace("runflat:9092", cluster.getBootstrapServers()));
-    }
-
-    private static String describeSetting(String topic, String name) throws Exception {
-        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-        try (Admin admin = clients.createAdmin()) {
-            return admin.describeConfigs(List.of(resource))
-                    .all()
-                    .get()
-                    .get(resource)
-                    .get(name)
-                    .value();
-        }
-    }
-
-    private static List<String> readValues(JavaClients source, String topic) {
-        return source.readTopic(topic).stream().map(ConsumerRecord::value).toList();
     }
 
     private static boolean putConnector(URI listener, String name, String settings) throws InterruptedException {

@@ -18,7 +18,6 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -39,14 +38,17 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/operations/second-site.md, with that page's files, pattern and command. */
+/** Follows docs/operations/second-site.md, with that page's files, pattern and commands. */
 @Timeout(1_200)
 class SecondSiteIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(4);
     private static final String TOPIC = "orders";
     private static final String PRIMARY_COPY = "primary.orders";
     private static final String SECONDARY_COPY = "secondary.orders";
-    private static final String GROUP_ID = "billing";
+
+    /** MirrorMaker's default would exclude this name. */
+    private static final String GROUP_ID = "connect-billing";
+
     private static final String UNTRANSLATABLE_GROUP_ID = "audit";
     private static final int PARTITION_COUNT = 3;
     private static final int RECORD_COUNT = 600;
@@ -58,6 +60,7 @@ class SecondSiteIT {
     private LocalCluster primaryCluster;
     private JavaClients primary;
     private JavaClients secondary;
+    private ManualPage page;
     private ExternalCommand mirrorMaker;
 
     @AfterEach
@@ -73,11 +76,20 @@ class SecondSiteIT {
         LocalCluster secondaryCluster = startCluster("secondary");
         primary = new JavaClients(primaryCluster.getBootstrapServers());
         secondary = new JavaClients(secondaryCluster.getBootstrapServers());
+        page = new ManualPage(
+                "second-site.md",
+                Map.of(
+                        "primary:9092",
+                        primary.bootstrapServers(),
+                        "secondary:9092",
+                        secondary.bootstrapServers(),
+                        "billing",
+                        GROUP_ID));
         for (JavaClients site : List.of(primary, secondary)) {
             site.createTopic(new NewTopic(TOPIC, PARTITION_COUNT, (short) 3));
         }
         createUntranslatableOffset();
-        startMirrorMaker();
+        startMirrorMaker("secondary");
 
         // Normal operation.
         Application original = new Application(primary, GROUP_ID, "original");
@@ -116,13 +128,14 @@ class SecondSiteIT {
 
         // Failback, steps 1 to 3.
         primaryCluster.startAllNodes();
-        startMirrorMaker();
+        startMirrorMaker("secondary");
         failover.produceAndConsumeValues();
         waitUntilMirrored(primary, secondary, PRIMARY_COPY);
         Set<String> storedValues = Set.copyOf(primary.readCommittedValues(TOPIC));
         failover.consumeValues(subtractValues(storedValues, Set.copyOf(original.consumedValues)));
         failover.leaveGroup();
-        waitUntilMirrored(secondary, primary, SECONDARY_COPY);
+        waitUntilCheckPasses("secondary");
+        assertThat(primary.readCommittedValues(SECONDARY_COPY)).isEqualTo(secondary.readCommittedValues(TOPIC));
         waitUntilTranslated(primary, SECONDARY_COPY);
 
         // Failback, step 4.
@@ -148,6 +161,30 @@ class SecondSiteIT {
                 .isEqualTo(expectedValues.stream().sorted().toList());
         TestCluster.assertNoNodeHasCrashed(primaryCluster);
         TestCluster.assertNoNodeHasCrashed(secondaryCluster);
+
+        rebuildSecondary(secondaryCluster, failback);
+    }
+
+    /** The new topic grows past MirrorMaker's positions in its predecessor before MirrorMaker reads it. */
+    private void rebuildSecondary(LocalCluster secondaryCluster, Application application) throws Exception {
+        mirrorMaker.close();
+        mirrorMaker.expectExit();
+        secondaryCluster.killAllNodes();
+        secondaryCluster.getNodes().forEach(node -> secondaryCluster.wipeDisk(node.id()));
+        secondaryCluster.startAllNodes();
+        secondary.createTopic(new NewTopic(TOPIC, PARTITION_COUNT, (short) 3));
+        List<String> values = JavaClients.createValues(4 * RECORD_COUNT);
+        secondary.produceValues(TOPIC, values, Map.of());
+        try (ExternalCommand check = startCheck("secondary")) {
+            assertThat(check.expectExitCode(3).readOutput()).contains("orders-0: the copy differs");
+        }
+
+        startMirrorMaker("secondary2");
+        waitUntilCheckPasses("secondary2");
+
+        assertThat(primary.readCommittedValues("secondary2.orders")).isEqualTo(secondary.readCommittedValues(TOPIC));
+        application.leaveGroup();
+        new Application(primary, GROUP_ID, "rebuilt").consumeValues(Set.copyOf(values));
     }
 
     private LocalCluster startCluster(String name) throws IOException {
@@ -159,12 +196,9 @@ class SecondSiteIT {
         return cluster;
     }
 
-    private void startMirrorMaker() throws IOException {
+    private void startMirrorMaker(String secondaryAlias) throws IOException {
         Path settings = Files.writeString(
-                directory.resolve("mm2.properties"),
-                findInPage("(clusters=[^`]*)")
-                        .replace("primary:9092", primary.bootstrapServers())
-                        .replace("secondary:9092", secondary.bootstrapServers()));
+                directory.resolve("mm2.properties"), page.findMirrorMakerFile().replace("secondary", secondaryAlias));
         mirrorMaker = new ExternalCommand(
                 directory,
                 ExternalCommand.buildJavaCommand(System.getProperty("java.class.path"), MirrorMaker.class),
@@ -207,11 +241,27 @@ class SecondSiteIT {
                         && target.readCommittedValues(copyTopic).equals(source.readCommittedValues(TOPIC)));
     }
 
-    /** Runs the page's command against {@code site} until each partition of {@code copyTopic} has a lag of 0 or 1. */
+    private ExternalCommand startCheck(String secondaryAlias) throws IOException {
+        return new ExternalCommand(
+                directory,
+                ExternalCommand.LAUNCHER,
+                page.findArguments("runflat").stream()
+                        .map(word -> word.replace("secondary", secondaryAlias))
+                        .toList());
+    }
+
+    private void waitUntilCheckPasses(String secondaryAlias) throws Exception {
+        waitUntil("the check passes; see its output in " + directory, () -> {
+            try (ExternalCommand check = startCheck(secondaryAlias)) {
+                return check.expectExit().getExitCode() == 0;
+            }
+        });
+    }
+
+    /** Waits until each partition of {@code copyTopic} has a lag of 0 or 1 at {@code site}. */
     private void waitUntilTranslated(JavaClients site, String copyTopic) throws Exception {
-        List<String> arguments = List.of(findInPage("kafka-consumer-groups.sh (.*)")
-                .replace("primary:9092", site.bootstrapServers())
-                .split(" "));
+        List<String> arguments =
+                List.of("--bootstrap-server", site.bootstrapServers(), "--describe", "--group", GROUP_ID);
         Pattern row = Pattern.compile(GROUP_ID + " +" + Pattern.quote(copyTopic) + "( +\\d+){3} +[01] ");
         waitUntil(
                 GROUP_ID + " has an offset in " + copyTopic,
@@ -273,14 +323,6 @@ class SecondSiteIT {
         }
     }
 
-    /** Returns the first capture group of {@code regex}. */
-    private static String findInPage(String regex) throws IOException {
-        Matcher matcher =
-                Pattern.compile(regex).matcher(Files.readString(Path.of("../docs/operations/second-site.md")));
-        assertThat(matcher.find()).as("the page matches %s", regex).isTrue();
-        return matcher.group(1);
-    }
-
     /** A producer and a consumer at one site. The consumer commits after each poll that returns records. */
     private final class Application implements AutoCloseable {
         private static final int BATCH_RECORD_COUNT = 60;
@@ -296,13 +338,13 @@ class SecondSiteIT {
         Application(JavaClients site, String groupId, String valuePrefix) throws IOException {
             this.valuePrefix = valuePrefix;
             Properties settings = new Properties();
-            settings.load(new StringReader(findInPage("```properties\n([^`]*)")));
+            settings.load(new StringReader(page.findText("```properties\n([^`]*)")));
             settings.putAll(Map.of(
                     "bootstrap.servers", site.bootstrapServers(), "group.id", groupId, "enable.auto.commit", "false"));
             // The restarted primary accepts no translated offset until the killed member's session has expired.
             settings.put("session.timeout.ms", "20000");
             consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
-            consumer.subscribe(Pattern.compile(findInPage("pattern `([^`]*)`")));
+            consumer.subscribe(Pattern.compile(page.findText("pattern `([^`]*)`")));
             producer = site.createProducer(Map.of());
             resources.add(this);
         }

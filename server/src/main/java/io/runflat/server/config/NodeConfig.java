@@ -17,6 +17,7 @@ import io.runflat.server.node.BrokerNodeConfig;
 import io.runflat.storage.StorageConfig;
 import io.runflat.storage.remote.RemoteConfig;
 import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -208,6 +209,24 @@ public final class NodeConfig {
                 values.getValue(Settings.QUEUED_MAX_RESPONSE_BYTES),
                 values.describeBrokerSettings(),
                 security.getClientConfig());
+    }
+
+    /**
+     * Returns a warning for each topic default that changes, rejects or deletes records that MirrorMaker copies here.
+     */
+    public List<String> listMirrorWarnings() {
+        Map<String, String> defaults = createTopicDefaults().settings();
+        Map<TopicSetting, String> effects = new EnumMap<>(Map.of(
+                TopicSetting.MESSAGE_TIMESTAMP_TYPE, "replaces the timestamps of",
+                TopicSetting.MESSAGE_TIMESTAMP_BEFORE_MAX_MS, "can reject",
+                TopicSetting.MESSAGE_TIMESTAMP_AFTER_MAX_MS, "can reject",
+                TopicSetting.RETENTION_BYTES, "can delete"));
+        effects.keySet().removeIf(setting -> setting.getValueOrDefault(defaults).equals(setting.getDefaultValue()));
+        return effects.entrySet().stream()
+                .map(effect ->
+                        "%s %s records that MirrorMaker copies here; leave it unset while a topic is being copied"
+                                .formatted(effect.getKey().getBrokerSettingName(), effect.getValue()))
+                .toList();
     }
 
     private TopicDefaults createTopicDefaults() {
