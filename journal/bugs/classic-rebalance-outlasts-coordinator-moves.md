@@ -24,6 +24,9 @@ of its session timeout, it writes the total every second, and the next coordinat
 A member keeps its partitions for a session timeout after a response. If the entry that clears its silence were lost,
 the next coordinator could reassign them earlier. So that response waits for the entry, and fails with it.
 
-**Not covered.** If every leadership lasts less than a fifth of the session timeout, nothing is stored. Rebalance
+Each replica also measures the time between elections. After a leadership too short to store anything, the next one stores silence from its first second
+(`MovingCoordinatorTest.abandonedMemberExpiresAlthoughEveryLeadershipIsShort`). Healthy members then cost writes too, and their first response waits for one.
+
+**Not covered.** If every leadership lasts less than a second, nothing is stored. Rebalance
 timeouts still restart, which matters only for a member that sends heartbeats and ignores the rebalance. The recorded
 run was not repeated on real processes.

@@ -3,7 +3,7 @@
 **Problem.** Runflat moves a coordinator after 1.5 s of pause, so an error that a client mishandles is common here. A librdkafka member
 [stopped for good](../bugs/record-2-librdkafka-member-never-starts.md) after one.
 
-The table follows from the sources of librdkafka 2.14.2, Java 3.9.0 and its development branch, kafka-python 2.3.0 (Heartbeat and OffsetFetch only)
+The table follows from the sources of librdkafka 2.14.2, Java 3.9.0 and its development branch, kafka-python 2.3.0 (Heartbeat, OffsetFetch and TxnOffsetCommit only)
 and KafkaJS. "Moved" is `NOT_COORDINATOR`, "unconfirmed" `COORDINATOR_NOT_AVAILABLE`, and "loading" `COORDINATOR_LOAD_IN_PROGRESS`.
 
 | Call | What clients do not retry | Response |
@@ -15,6 +15,7 @@ and KafkaJS. "Moved" is `NOT_COORDINATOR`, "unconfirmed" `COORDINATOR_NOT_AVAILA
 | ConsumerGroupHeartbeat | None | Unchanged |
 | A leave in either protocol | A closing client may not repeat it | It waits for a loading coordinator for up to 1 s |
 | OffsetCommit | librdkafka retries all three a limited number of times, and then reports the error | Unchanged |
+| TxnOffsetCommit | kafka-python: any error | The broker retries, and closes the connection after a move |
 | FindCoordinator | Java asks the same broker again while that connection is idle | [A broker that names itself without confirmation closes](../bugs/groups-7-replaced-coordinator-accepts-heartbeats.md) |
 
 ## Options for OffsetFetch

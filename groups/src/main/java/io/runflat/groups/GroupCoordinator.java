@@ -5,7 +5,6 @@ import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.coordinator.CoordinatorConfig;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.coordinator.CoordinatorRuntime;
-import io.runflat.groups.LateCommitFilter.ConnectionRule;
 import io.runflat.groups.log.GroupEntryFormat;
 import io.runflat.groups.log.GroupStore;
 import io.runflat.groups.log.LogEntry.GroupChange;
@@ -53,6 +52,7 @@ final class GroupCoordinator implements CoordinatorRuntime.Service<GroupStore, G
     private final LateCommitFilter lateCommits;
     private final TransactionContext transactions;
     private final TransactionStarts transactionStarts;
+    private final LeadershipTimes leadershipTimes;
     private Runnable closeListener = () -> {};
 
     GroupCoordinator(GroupEnvironment environment, Shard shard, Partition partition, RandomGenerator random) {
@@ -81,6 +81,7 @@ final class GroupCoordinator implements CoordinatorRuntime.Service<GroupStore, G
                 environment.transactionRouter(),
                 environment.clock(),
                 random);
+        this.leadershipTimes = new LeadershipTimes(partition, shard.getLoop().getClock());
         this.transactionStarts = new TransactionStarts(transactions);
         runtime.getReplayer().addListener(lateCommits);
         runtime.getReplayer().addListener(transactionStarts);
@@ -90,6 +91,7 @@ final class GroupCoordinator implements CoordinatorRuntime.Service<GroupStore, G
     /** {@code onClosed} runs once the replica is deleted or its directory has failed. */
     void start(Runnable onClosed) {
         closeListener = onClosed;
+        partition.addListener(leadershipTimes::observeLeader);
         runtime.start();
     }
 
@@ -132,10 +134,7 @@ final class GroupCoordinator implements CoordinatorRuntime.Service<GroupStore, G
         CommitRequest commit = request.commit();
         // The member is validated in the task of the write, so that a later owner's fetch finds the offsets pending.
         TransactionalCommit.OffsetWriter writer = (number, onWritten) -> respondToWrite(
-                LateCommitFilter.Write.createCommit(
-                        commit,
-                        origin,
-                        !request.canAdd() && request.isRepeatable() ? ConnectionRule.CURRENT : ConnectionRule.OPEN),
+                LateCommitFilter.Write.createTransactionalCommit(request, origin),
                 (leader, reply) -> leader.offsets()
                         .commitPendingOffsets(
                                 commit, new PendingOffsetStore.Transaction(request.producer(), number), reply),
@@ -206,7 +205,7 @@ final class GroupCoordinator implements CoordinatorRuntime.Service<GroupStore, G
                 environment.clock(),
                 random,
                 runtime.getWriter());
-        LiveGroups groups = new LiveGroups(context, runtime.getReplayer());
+        LiveGroups groups = new LiveGroups(context, runtime.getReplayer(), leadershipTimes.getPreviousDurationMs());
         return new GroupLeadership(
                 groups,
                 new OffsetManager(

@@ -4,7 +4,6 @@ import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.coordinator.CoordinatorError;
-import io.runflat.groups.LateCommitFilter.ConnectionRule;
 import io.runflat.groups.LateCommitFilter.Write;
 import io.runflat.groups.assignment.AssignmentWorker;
 import io.runflat.groups.listing.GroupLister;
@@ -238,7 +237,7 @@ public final class GroupCoordinators {
     /** Completes once the accepted offsets are committed, which they are atomically. */
     public void commitOffsets(CommitRequest request, RequestOrigin origin, Consumer<ItemErrors<PartitionId>> callback) {
         submitWrite(
-                Write.createCommit(request, origin, ConnectionRule.NONE),
+                Write.createCommit(request, origin),
                 (leader, reply) -> leader.offsets()
                         .commitOffsets(
                                 request,

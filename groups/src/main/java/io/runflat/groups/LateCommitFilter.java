@@ -17,6 +17,7 @@ import io.runflat.groups.log.LogEntry.GroupChange;
 import io.runflat.groups.log.LogEntry.Membership;
 import io.runflat.groups.log.StoredGroup;
 import io.runflat.groups.model.CommitRequest;
+import io.runflat.groups.model.TransactionalCommitRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,27 +58,42 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
         CURRENT
     }
 
+    /** @param producerResourceId null except for the offsets of a producer without KIP-890 */
     record Write(
             String groupId,
             ResourceAccess access,
             RequestOrigin origin,
             int generation,
             ConnectionRule rule,
-            boolean changesMembers) {
-        static Write createCommit(CommitRequest request, RequestOrigin origin, ConnectionRule rule) {
+            boolean changesMembers,
+            @Nullable Long producerResourceId) {
+        static Write createCommit(CommitRequest request, RequestOrigin origin) {
             ResourceAccess access = OffsetResources.createCommit(
                     request.groupId(), request.offsets().keySet());
-            return new Write(request.groupId(), access, origin, request.generation(), rule, false);
+            return new Write(request.groupId(), access, origin, request.generation(), ConnectionRule.NONE, false, null);
+        }
+
+        static Write createTransactionalCommit(TransactionalCommitRequest request, RequestOrigin origin) {
+            CommitRequest commit = request.commit();
+            return new Write(
+                    commit.groupId(),
+                    OffsetResources.createCommit(
+                            commit.groupId(), commit.offsets().keySet()),
+                    origin,
+                    commit.generation(),
+                    !request.canAdd() && request.isRepeatable() ? ConnectionRule.CURRENT : ConnectionRule.OPEN,
+                    false,
+                    request.canAdd() ? null : Long.valueOf(OffsetResources.getProducerResourceId(request.producer())));
         }
 
         static Write createDeletion(String groupId, ResourceAccess access, RequestOrigin origin) {
-            return new Write(groupId, access, origin, /* generation= */ -1, ConnectionRule.OPEN, false);
+            return new Write(groupId, access, origin, /* generation= */ -1, ConnectionRule.OPEN, false, null);
         }
 
         static Write createMemberChange(
                 String groupId, ResourceAccess access, RequestOrigin origin, boolean requiresOpenConnection) {
             ConnectionRule rule = requiresOpenConnection ? ConnectionRule.OPEN : ConnectionRule.NONE;
-            return new Write(groupId, access, origin, /* generation= */ -1, rule, true);
+            return new Write(groupId, access, origin, /* generation= */ -1, rule, true, null);
         }
     }
 
@@ -159,6 +175,13 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
                     origin.connectionId(),
                     origin.arrival().latestNanos(),
                     getHistoryCapacity());
+            if (runningWrite.producerResourceId() != null) {
+                history.recordChange(
+                        List.of(runningWrite.producerResourceId()),
+                        origin.connectionId(),
+                        origin.arrival().latestNanos(),
+                        getHistoryCapacity());
+            }
         }
     }
 
@@ -257,8 +280,9 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
             origin = origin.raiseMinSendTime(memberHistory.getOwnChangeTimeNanos(
                     write.access().checkedIds().iterator().next(), origin.connectionId()));
         }
-        if (write.rule() == ConnectionRule.CURRENT
-                && history.mayBeOvertaken(origin, write.access().checkedIds())) {
+        if (isOvertakenByItsProducer(write)
+                || (write.rule() == ConnectionRule.CURRENT
+                        && history.mayBeOvertaken(origin, write.access().checkedIds()))) {
             CodeProbes.recordHit("groups.transaction_ambiguous_offsets_rejected");
             queued.rejection = CoordinatorError.NETWORK_EXCEPTION;
             return Decision.REJECT;
@@ -271,6 +295,19 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
             return Decision.REJECT;
         }
         return decision == Decision.APPLY && overtakesHeldWrite(write) ? Decision.AWAIT_CONFIRMATION : decision;
+    }
+
+    /** A producer that has used another connection since repeats its requests, whichever software it is. */
+    private boolean isOvertakenByItsProducer(Write write) {
+        Long resourceId = write.producerResourceId();
+        if (resourceId == null) {
+            return false;
+        }
+        long changeNanos = history.getChangeTimeNanos(resourceId);
+        return changeNanos > write.origin().getIdleStartNanos()
+                && changeNanos
+                        != history.getOwnChangeTimeNanos(
+                                resourceId, write.origin().connectionId());
     }
 
     private boolean overtakesHeldWrite(Write write) {

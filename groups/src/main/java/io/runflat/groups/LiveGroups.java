@@ -52,10 +52,10 @@ final class LiveGroups implements ConsumerGroup.Listener {
     private final SilenceTracker silenceTracker;
 
     /** Requires a replayer that is caught up, as do all requests. */
-    LiveGroups(GroupContext context, LogReplayer<GroupChange, GroupStore> replayer) {
+    LiveGroups(GroupContext context, LogReplayer<GroupChange, GroupStore> replayer, long previousLeadershipMs) {
         this.replayer = replayer;
         this.context = context;
-        this.silenceTracker = new SilenceTracker(context);
+        this.silenceTracker = new SilenceTracker(context, previousLeadershipMs);
         for (StoredGroup stored : replayer.getStore().getGroups()) {
             if (stored.hasMembers()) {
                 LiveGroup group = stored.getConsumers() == null

@@ -2,6 +2,7 @@ package io.runflat.groups;
 
 import io.runflat.common.PartitionId;
 import io.runflat.control.ordering.ResourceAccess;
+import io.runflat.groups.model.ProducerEpoch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -34,6 +35,11 @@ final class OffsetResources {
     static ResourceAccess createGroupDeletion(String groupId) {
         long groupHash = ResourceAccess.computeResourceId(groupId);
         return new ResourceAccess(List.of(groupHash + ANY_COMMIT), List.of(groupHash + GROUP_DELETION));
+    }
+
+    /** Returns the resource that changes with each TxnOffsetCommit in one epoch of a producer. */
+    static long getProducerResourceId(ProducerEpoch producer) {
+        return ResourceAccess.computeResourceId("producer/" + producer.producerId() + "/" + producer.epoch());
     }
 
     /** Returns the resource that changes at the start of each generation. */

@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class SilenceTracker {
     private static final int TICK_MS = 1_000;
 
-    /** A healthy member sends a request within this part of its session timeout, so it causes no write. */
+    /**
+     * A healthy member sends a request within this part of its session timeout, so it causes no write. After a
+     * leadership that was shorter than that, this one may be too, so any silence is stored.
+     */
     private static final int UNSTORED_TIMEOUT_DIVISOR = 5;
 
     private static final class RestoredMember {
@@ -76,10 +79,12 @@ final class SilenceTracker {
     }
 
     private final GroupContext context;
+    private final long previousLeadershipMs;
     private final Timeout tick;
     private final Map<String, Map<String, RestoredMember>> membersByGroup = new LinkedHashMap<>();
 
-    SilenceTracker(GroupContext context) {
+    SilenceTracker(GroupContext context, long previousLeadershipMs) {
+        this.previousLeadershipMs = previousLeadershipMs;
         this.context = context;
         this.tick = new Timeout(context.loop());
         tick.scheduleTask(TICK_MS, this::onTick);
@@ -145,7 +150,8 @@ final class SilenceTracker {
         members.forEach((memberId, member) -> {
             if (member.isSessionRunning()) {
                 member.silenceMs += TICK_MS;
-                if (isSupported && member.silenceMs > member.sessionTimeoutMs / UNSTORED_TIMEOUT_DIVISOR) {
+                int unstoredMs = member.sessionTimeoutMs / UNSTORED_TIMEOUT_DIVISOR;
+                if (isSupported && (member.silenceMs > unstoredMs || previousLeadershipMs < unstoredMs + 2 * TICK_MS)) {
                     member.mayBeStored = true;
                     silentMembers.add(new SilentMember(memberId, member.silenceMs));
                 }

@@ -13,7 +13,7 @@
  *       that it still belongs to the group. A coordinator whose leadership is in doubt fails the requests that it holds
  *       within 100 ms.
  *   <li>Each member gets a full session timeout on the new coordinator. If it sends nothing for over a fifth of that,
- *       the next coordinator continues this timeout.
+ *       or for a second while the coordinator moves that often, the next coordinator continues this timeout.
  *   <li>The periodic check of {@code offsets.retention.minutes} uses the cluster time, and also removes unused groups.
  * </ul>
  */

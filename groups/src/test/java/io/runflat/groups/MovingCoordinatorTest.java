@@ -53,6 +53,21 @@ class MovingCoordinatorTest {
     }
 
     @Test
+    void abandonedMemberExpiresAlthoughEveryLeadershipIsShort() {
+        TestConsumer survivor = new TestConsumer(cluster, "survivor");
+        cluster.runForMs(10);
+        convergeMembers(survivor, new TestConsumer(cluster, "abandoned"));
+        for (int index = 0; index < 20; index++) {
+            moveCoordinator();
+            cluster.runForMs(1_500);
+            assertThat(survivor.sendHeartbeat().error()).isEqualTo(CoordinatorError.NONE);
+            cluster.runForMs(2_000);
+        }
+
+        assertThat(survivor.ownedPartitions).containsExactlyInAnyOrder(ORDERS_0, ORDERS_1);
+    }
+
+    @Test
     void snapshotKeepsTheSilence() {
         storeSilenceOfFirstMember();
         long endOffset = cluster.log.highWatermark;

@@ -35,6 +35,7 @@ import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.tools.ConfigCommand;
 import org.apache.kafka.tools.consumer.group.ConsumerGroupCommand;
@@ -270,6 +271,7 @@ class ConsumerProtocolIT {
         private final String name;
         private final Future<?> task;
         private volatile boolean isClosing;
+        private Runnable revocationCommit = () -> {};
 
         JavaMember(String name, Map<String, Object> extraSettings, String pattern) {
             this.name = name;
@@ -288,6 +290,10 @@ class ConsumerProtocolIT {
 
         private void consumeRecords(Map<String, Object> settings, String pattern) {
             try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+                // A cooperative member reads during its join, after its automatic commit, and revokes without another.
+                if (List.of(CooperativeStickyAssignor.class).equals(settings.get("partition.assignment.strategy"))) {
+                    revocationCommit = consumer::commitSync;
+                }
                 if (pattern == null) {
                     consumer.subscribe(List.of(TOPIC), this);
                 } else {
@@ -307,6 +313,11 @@ class ConsumerProtocolIT {
 
         @Override
         public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+            try {
+                revocationCommit.run();
+            } catch (RebalanceInProgressException _) {
+                // The check of duplicates shows whether this commit was needed.
+            }
             partitions.forEach(partition -> logEvent("revoke", partition.partition(), 0));
         }
 

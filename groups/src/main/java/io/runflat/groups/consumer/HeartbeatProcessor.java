@@ -30,6 +30,8 @@ import org.slf4j.LoggerFactory;
 final class HeartbeatProcessor {
     private static final Logger LOG = LoggerFactory.getLogger(HeartbeatProcessor.class);
 
+    private static final int MIN_LONG_INTERVAL_MS = 3_000;
+
     private final String groupId;
     private final GroupContext context;
     private final ConsumerMembers members;
@@ -58,7 +60,7 @@ final class HeartbeatProcessor {
             callback.accept(Result.createFailure(error));
         } else if (request.epoch() < 0) {
             leaveGroup(session, request.epoch() == ConsumerHeartbeat.STATIC_LEAVE_EPOCH);
-            sendResult(new Result(CoordinatorError.NONE, session.getId(), request.epoch(), 0, null), callback);
+            sendResult(new Result(CoordinatorError.NONE, session.getId(), request.epoch(), 0, 0, null), callback);
         } else if (!admitGrowth(request, session)) {
             callback.accept(Result.createFailure(CoordinatorError.GROUP_MAX_SIZE_REACHED));
         } else {
@@ -216,6 +218,7 @@ final class HeartbeatProcessor {
                 && (request.ownedPartitions() == null
                         ? session.hasConfirmedAssignment
                         : request.ownedPartitions().equals(assigned));
+        int defaultIntervalMs = context.config().consumerHeartbeatIntervalMs();
         boolean isWaiting = !target.isCurrent()
                 || partitions == null
                 || !(assigned.equals(partitions) || assigned.containsAll(partitions));
@@ -223,7 +226,8 @@ final class HeartbeatProcessor {
                 CoordinatorError.NONE,
                 session.getId(),
                 member.epoch(),
-                session.computeIntervalMs(isWaiting, getHeartbeatIntervalMs()),
+                session.computeIntervalMs(isWaiting, getHeartbeatIntervalMs(defaultIntervalMs)),
+                getHeartbeatIntervalMs(Math.max(defaultIntervalMs, MIN_LONG_INTERVAL_MS)),
                 expected == null || (session.hasConfirmedAssignment && request.topicNames() == null) ? null : assigned);
     }
 
@@ -303,14 +307,11 @@ final class HeartbeatProcessor {
     }
 
     /** A group can override one of the two settings alone, so their order is enforced here. */
-    private int getHeartbeatIntervalMs() {
+    private int getHeartbeatIntervalMs(int defaultIntervalMs) {
         int intervalMs = context.shard()
                 .getImage()
                 .overrides()
-                .getGroupValue(
-                        groupId,
-                        GroupSetting.HEARTBEAT_INTERVAL_MS,
-                        context.config().consumerHeartbeatIntervalMs());
+                .getGroupValue(groupId, GroupSetting.HEARTBEAT_INTERVAL_MS, defaultIntervalMs);
         return Math.min(intervalMs, getSessionTimeoutMs() / 2);
     }
 

@@ -28,16 +28,34 @@ public record ConsumerHeartbeat(
     public static final int LEAVE_EPOCH = -1;
     public static final int STATIC_LEAVE_EPOCH = -2;
 
-    /** @param assignment null if the member has confirmed it */
+    /**
+     * @param intervalMs shorter while the member awaits partitions
+     * @param longIntervalMs replaces {@code intervalMs} for a client that also uses it as a request's timeout
+     * @param assignment null if the member has confirmed it, or it is unknown
+     */
     public record Result(
             CoordinatorError error,
             String memberId,
             int epoch,
             int intervalMs,
+            int longIntervalMs,
             @Nullable Set<PartitionId> assignment) {
         public static Result createFailure(CoordinatorError error) {
-            return new Result(error, "", 0, 0, null);
+            return new Result(error, "", 0, 0, 0, null);
         }
+    }
+
+    /** Returns a heartbeat of the member that got {@code result}, which changes and reports nothing. */
+    public ConsumerHeartbeat createFollowUp(Result result) {
+        return new ConsumerHeartbeat(
+                groupId,
+                new MemberIdentity(result.memberId(), member.instanceId()),
+                result.epoch(),
+                profile,
+                null,
+                null,
+                subject,
+                null);
     }
 
     /** A join keeps nothing of an earlier session or of a predecessor. */

@@ -15,6 +15,7 @@ final class ProducerActivity {
     private final TransactionStarts starts;
     private long registrationNumber;
     private long registrationConnectionId;
+    private long registrationNanos;
 
     ProducerActivity(TransactionContext context, TransactionStarts starts, DecisionDelivery delivery) {
         this.context = context;
@@ -26,15 +27,21 @@ final class ProducerActivity {
     void recordRegistration(StoredProducer stored, RequestOrigin origin) {
         registrationNumber = stored.getNumber();
         registrationConnectionId = origin.connectionId();
+        registrationNanos = origin.arrival().latestNanos();
     }
 
     /**
      * Returns whether a request cannot have been sent for an earlier transaction: its connection has added a
-     * participant to the ongoing one, or is newer than its start.
+     * participant to the ongoing one, or is newer than its start. A client that has added one on another connection
+     * since the request may have been sent has abandoned it, even if this connection is still open.
      */
     boolean followsStart(StoredProducer stored, RequestOrigin origin) {
-        return (registrationNumber == stored.getNumber() && registrationConnectionId == origin.connectionId())
-                || origin.minSendTimeNanos() - starts.getStartNanos(stored) > 0;
+        boolean isRegistered = registrationNumber == stored.getNumber();
+        if (isRegistered && registrationConnectionId == origin.connectionId()) {
+            return true;
+        }
+        boolean isOvertaken = isRegistered && registrationNanos - origin.getIdleStartNanos() > 0;
+        return !isOvertaken && origin.minSendTimeNanos() - starts.getStartNanos(stored) > 0;
     }
 
     /** Returns the time until the timeout of the ongoing transaction. Both ages are lower bounds. */

@@ -2,6 +2,7 @@ package io.runflat.kafka.group;
 
 import static io.runflat.kafka.group.GroupErrors.toErrorCode;
 
+import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import io.runflat.coordinator.CoordinatorError;
@@ -17,6 +18,7 @@ import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.security.AclOperation;
 import java.util.List;
@@ -36,6 +38,7 @@ final class ConsumerHeartbeatApi implements ApiFamily {
     private static final int FIRST_VERSION_WITH_CLIENT_MEMBER_ID = 1;
 
     private static final int MAX_TOPIC_NAME_LENGTH = 249;
+    private static final int MAX_JOIN_WAIT_MS = 1_000;
 
     private final GroupCoordinators coordinators;
 
@@ -84,11 +87,31 @@ final class ConsumerHeartbeatApi implements ApiFamily {
                 request.subscribedTopicRegex(),
                 createSubject(permissions),
                 request.topicPartitions() == null ? null : listOwnedPartitions(request));
-        coordinators.sendConsumerHeartbeat(
-                heartbeat,
-                context.getOrigin(),
-                result -> context.buildResponse(
-                        result.assignment() == null ? 0 : result.assignment().size(), () -> createResponse(result)));
+        boolean waitsForPartitions =
+                usesIntervalAsTimeout(context) && heartbeat.epoch() == ConsumerHeartbeat.JOIN_EPOCH;
+        submitHeartbeat(heartbeat, context, waitsForPartitions ? MAX_JOIN_WAIT_MS : 0);
+    }
+
+    /** For up to {@code maxWaitMs}, sends the heartbeats that a member without partitions would send meanwhile. */
+    private void submitHeartbeat(ConsumerHeartbeat heartbeat, RequestContext context, int maxWaitMs) {
+        coordinators.sendConsumerHeartbeat(heartbeat, context.getOrigin(), result -> {
+            int partitionCount =
+                    result.assignment() == null ? 0 : result.assignment().size();
+            if (result.error() == CoordinatorError.NONE && partitionCount == 0 && result.intervalMs() < maxWaitMs) {
+                EventLoop loop = context.getLoop();
+                loop.execute(() -> loop.scheduleMs(
+                        result.intervalMs(),
+                        () -> submitHeartbeat(
+                                heartbeat.createFollowUp(result), context, maxWaitMs - result.intervalMs())));
+            } else {
+                context.buildResponse(partitionCount, () -> createResponse(result, usesIntervalAsTimeout(context)));
+            }
+        });
+    }
+
+    /** After one such timeout on a slow link, librdkafka never again completes a connection within the next. */
+    private static boolean usesIntervalAsTimeout(RequestContext context) {
+        return context.getClientSoftware() == ClientSoftware.LIBRDKAFKA;
     }
 
     private static @Nullable ConsumerGroupHeartbeatResponseData findRejection(
@@ -154,13 +177,14 @@ final class ConsumerHeartbeatApi implements ApiFamily {
         return partitionIds;
     }
 
-    private static ConsumerGroupHeartbeatResponseData createResponse(ConsumerHeartbeat.Result result) {
+    private static ConsumerGroupHeartbeatResponseData createResponse(
+            ConsumerHeartbeat.Result result, boolean needsLongInterval) {
         ConsumerGroupHeartbeatResponseData response = new ConsumerGroupHeartbeatResponseData()
                 .setErrorCode(toErrorCode(result.error()))
                 .setErrorMessage(describeError(result.error()))
                 .setMemberId(result.error() == CoordinatorError.NONE ? result.memberId() : null)
                 .setMemberEpoch(result.epoch())
-                .setHeartbeatIntervalMs(result.intervalMs());
+                .setHeartbeatIntervalMs(needsLongInterval ? result.longIntervalMs() : result.intervalMs());
         if (result.assignment() != null) {
             var assignment = new ConsumerGroupHeartbeatResponseData.Assignment();
             groupByTopic(result.assignment())

@@ -1,6 +1,7 @@
 package io.runflat.kafka.group;
 
 import io.runflat.common.PartitionId;
+import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.GroupCoordinators;
 import io.runflat.groups.model.CommitRequest;
@@ -22,6 +23,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData.TxnOffsetCommitResponsePartition;
@@ -34,6 +38,10 @@ final class TxnOffsetCommitApi implements ApiFamily {
     private static final int FIRST_ABORTABLE_VERSION = 4;
     private static final int FIRST_ADDING_VERSION = 5;
     private static final int FIRST_MEMBER_EPOCH_VERSION = 6;
+    private static final long RETRY_DELAY_MS = 100;
+
+    /** Below the default {@code request_timeout_ms} of kafka-python. */
+    private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(20);
 
     private final GroupCoordinators coordinators;
     private final Shards shards;
@@ -76,31 +84,63 @@ final class TxnOffsetCommitApi implements ApiFamily {
                 }
             }
         }
-        coordinators
-                .getTransactions()
-                .commitOffsets(
-                        new TransactionalCommitRequest(
-                                request.transactionalId(),
-                                new ProducerEpoch(request.producerId(), request.producerEpoch()),
-                                context.getVersion() >= FIRST_ADDING_VERSION,
-                                context.getClientSoftware().repeatsTransactionRequests(),
-                                new CommitRequest(
-                                        request.groupId(),
-                                        new MemberIdentity(request.memberId(), request.groupInstanceId()),
-                                        request.generationIdOrMemberEpoch(),
-                                        /* retentionMs= */ -1,
-                                        offsets)),
-                        context.getOrigin(),
-                        errors -> {
-                            if (errors.error() == CoordinatorError.NETWORK_EXCEPTION) {
-                                context.closeConnection(
-                                        "the offsets may belong to an earlier transaction, so the client must repeat them");
-                            } else {
-                                context.buildResponse(
-                                        offsets.size(),
-                                        () -> createResponse(request, context.getVersion(), topics, errors));
-                            }
-                        });
+        TransactionalCommitRequest commit = new TransactionalCommitRequest(
+                request.transactionalId(),
+                new ProducerEpoch(request.producerId(), request.producerEpoch()),
+                context.getVersion() >= FIRST_ADDING_VERSION,
+                context.getClientSoftware().repeatsTransactionRequests(),
+                new CommitRequest(
+                        request.groupId(),
+                        new MemberIdentity(request.memberId(), request.groupInstanceId()),
+                        request.generationIdOrMemberEpoch(),
+                        /* retentionMs= */ -1,
+                        offsets));
+        submitCommit(
+                commit,
+                context,
+                errors -> context.buildResponse(
+                        offsets.size(), () -> createResponse(request, context.getVersion(), topics, errors)));
+    }
+
+    private void submitCommit(
+            TransactionalCommitRequest commit, RequestContext context, Consumer<ItemErrors<PartitionId>> respond) {
+        coordinators.getTransactions().commitOffsets(commit, context.getOrigin(), errors -> {
+            if (errors.error() == CoordinatorError.NETWORK_EXCEPTION) {
+                context.closeConnection(
+                        "the offsets may belong to an earlier transaction, so the client must repeat them");
+            } else if (!context.getClientSoftware().handlesTxnOffsetCommitErrors() && isRetriable(errors.error())) {
+                context.getLoop()
+                        .execute(() -> context.getLoop()
+                                .scheduleMs(
+                                        RETRY_DELAY_MS, () -> retryCommit(commit, context, errors.error(), respond)));
+            } else {
+                respond.accept(errors);
+            }
+        });
+    }
+
+    /**
+     * Retries in place of a client that cannot. After a close it does repeat the request, if another broker
+     * coordinates. The delay lets the broker that it asks learn of the move.
+     */
+    private void retryCommit(
+            TransactionalCommitRequest commit,
+            RequestContext context,
+            CoordinatorError error,
+            Consumer<ItemErrors<PartitionId>> respond) {
+        RequestOrigin origin = context.getOrigin();
+        if (error == CoordinatorError.NOT_COORDINATOR
+                || !origin.isConnected().getAsBoolean()
+                || context.getLoop().getClock().getMonotonicNanos() - origin.readTimeNanos() > MAX_RETRY_NANOS) {
+            context.closeConnection(
+                    "the client cannot handle " + error + " in TxnOffsetCommit, so it must repeat the request");
+        } else {
+            submitCommit(commit, context, respond);
+        }
+    }
+
+    private static boolean isRetriable(CoordinatorError error) {
+        return Errors.forCode(GroupErrors.toErrorCode(error)).exception() instanceof RetriableException;
     }
 
     /** @param topics parallel to those of {@code request} */

@@ -13,7 +13,7 @@ public enum ClientSoftware {
     KAFKA_PYTHON,
     /**
      * Has not sent ApiVersions, and has started with correlation ID 1. kafka-python does so on all connections but its
-     * first, whereas KafkaJS, Sarama and franz-go start with 0. A false match affects only forwarding and retry order.
+     * first, whereas KafkaJS, Sarama and franz-go start with 0. A false match costs only time or a retry.
      */
     LIKE_KAFKA_PYTHON,
     /** Including Confluent's bindings, which send their own names. */
@@ -99,10 +99,15 @@ public enum ClientSoftware {
 
     /**
      * Returns whether the client is known to repeat an EndTxn or TxnOffsetCommit after a disconnect. KafkaJS does not,
-     * and is {@link #OTHER} on most of its connections.
+     * and is {@link #OTHER} on most of its connections. kafka-python drops the request if the coordinator is the same.
      */
     public boolean repeatsTransactionRequests() {
-        return this != KAFKAJS && this != OTHER;
+        return this == JAVA || this == LIBRDKAFKA || this == FRANZ_GO;
+    }
+
+    /** kafka-python 2.3 blocks for good after any error in a TxnOffsetCommit response. */
+    public boolean handlesTxnOffsetCommitErrors() {
+        return this != KAFKA_PYTHON && this != LIKE_KAFKA_PYTHON;
     }
 
     private static ClientSoftware classifyName(String softwareName) {

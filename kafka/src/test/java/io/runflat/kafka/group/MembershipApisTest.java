@@ -17,6 +17,8 @@ import io.runflat.metadata.security.ResourceType;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
@@ -352,6 +354,23 @@ class MembershipApisTest {
         assertThat(joinGroup(createJoin(), 9).errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
         assertThat(syncGroup("member", 5).errorCode()).isEqualTo(Errors.REBALANCE_IN_PROGRESS.code());
         assertThat(sendHeartbeat(client, "member", 4)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"JAVA, 50, 0", "LIBRDKAFKA, 3000, 1"})
+    void onlyAClientThatToleratesItGetsAShortHeartbeatInterval(
+            ClientSoftware software, int expectedIntervalMs, int expectedTopicCount) {
+        client.software = software;
+        var join = new ConsumerGroupHeartbeatRequestData()
+                .setGroupId(GROUP_ID)
+                .setMemberId("member")
+                .setRebalanceTimeoutMs(10_000)
+                .setSubscribedTopicRegex("orders");
+
+        var response = client.sendRequest(join, 1, ConsumerGroupHeartbeatResponseData.class);
+
+        assertThat(response.heartbeatIntervalMs()).isEqualTo(expectedIntervalMs);
+        assertThat(response.assignment().topicPartitions()).hasSize(expectedTopicCount);
     }
 
     @Test

@@ -44,6 +44,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionApisTest {
     private static final String ID = "payments";
@@ -82,13 +83,13 @@ class TransactionApisTest {
         assertThat(commitOffset(version)).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
     }
 
-    /** A protocol limit: a new request of KafkaJS looks like a delayed one that was repeated on another connection. */
+    /** The transaction has started on another coordinator while the connections were idle. */
     @ParameterizedTest
-    @EnumSource(names = {"KAFKAJS", "OTHER"})
+    @EnumSource(names = {"KAFKAJS", "OTHER", "KAFKA_PYTHON", "LIKE_KAFKA_PYTHON"})
     void clientWithoutRetriesCommitsOnAnIdleConnectionOnceItIsConfirmed(ClientSoftware software) {
         WireClient offsetConnection = createConnection(software);
         WireClient endConnection = createConnection(software);
-        startSecondTransaction();
+        startSecondTransactionElsewhere();
 
         client = offsetConnection;
         assertThat(commitOffset(1)).isEqualTo(Errors.NONE);
@@ -97,13 +98,54 @@ class TransactionApisTest {
         assertThat(describeTransaction(ID).transactionState()).endsWith("Commit");
     }
 
+    @Test
+    void kafkaPythonGetsNoRetriableErrorForItsOffsets() {
+        client.software = ClientSoftware.KAFKA_PYTHON;
+        assertThat(addOffsets(1)).isEqualTo(Errors.NONE);
+        cluster.suspendCoordinator(0);
+        cluster.getShards(0).getShards().getFirst().getLoop().scheduleMs(3_000, cluster::resumeCommits);
+        assertThat(commitOffset(1)).isEqualTo(Errors.NONE);
+
+        cluster.moveCoordinator(1);
+
+        assertThatThrownBy(() -> commitOffset(1)).hasStackTraceContaining("cannot handle NOT_COORDINATOR");
+    }
+
+    /** The producer has repeated both requests on another connection, and has left these open. */
+    @ParameterizedTest
+    @EnumSource
+    void delayedRequestsOfAnyClientStayOutOfTheNextTransaction(ClientSoftware software) {
+        WireClient offsetConnection = createConnection(software);
+        WireClient endConnection = createConnection(software);
+        startSecondTransaction();
+
+        client = offsetConnection;
+        assertThatThrownBy(() -> commitOffset(1)).hasStackTraceContaining("an earlier transaction");
+        client = endConnection;
+        assertThatThrownBy(() -> commitTransaction(1)).hasStackTraceContaining("an earlier transaction");
+        assertThat(describeTransaction(ID).transactionState()).isEqualTo("Ongoing");
+    }
+
+    @Test
+    @ExpectedToFail(value = "clients-22-kafkajs-restart-waits-for-timeout", withExceptions = AssertionError.class)
+    void memberWithoutRequireStableDoesNotWaitForTheTimeoutOfADeadProducer() {
+        assertThat(addOffsets(1)).isEqualTo(Errors.NONE);
+        assertThat(commitOffset(1)).isEqualTo(Errors.NONE);
+        client.closeTimeNanos = client.getMonotonicNanos();
+        client = createConnection(ClientSoftware.KAFKAJS);
+        client.hasJoinedGroup = true;
+        cluster.runForMs(10_000);
+
+        assertThat(fetchOffsets(false, 4).errorCode()).isZero();
+    }
+
     /** librdkafka can keep the connection open after a timeout, so a confirmation would prove nothing. */
     @ParameterizedTest
     @CsvSource({"OTHER, true", "LIBRDKAFKA, false"})
     void delayedRequestsStayOutOfTheNextTransaction(ClientSoftware software, boolean closes) {
         WireClient offsetConnection = createConnection(software);
         WireClient endConnection = createConnection(software);
-        startSecondTransaction();
+        startSecondTransactionElsewhere();
 
         client = offsetConnection;
         client.closeTimeNanos = closes ? client.getMonotonicNanos() + CLOSE_DELAY_NANOS : Long.MAX_VALUE;
@@ -226,6 +268,14 @@ class TransactionApisTest {
         assertThat(commitTransaction(1).errorCode()).isZero();
         assertThat(addOffsets(1)).isEqualTo(Errors.NONE);
         cluster.runForMs(100);
+    }
+
+    /** Broker 0 then knows no connection of either transaction. */
+    private void startSecondTransactionElsewhere() {
+        cluster.moveCoordinator(1);
+        client = new WireClient(cluster, 1);
+        startSecondTransaction();
+        cluster.moveCoordinator(0);
     }
 
     private static Acl createAcl(ResourceType type, String name) {
