@@ -15,6 +15,7 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -121,6 +122,16 @@ final class ForceElectionCommand extends OperatorCommand {
             }
             List<NamedPartition> partitions = selectOfflinePartitions(image);
             List<Election> preview = sendElections(cluster, partitions, true);
+            partitions.stream()
+                    .map(NamedPartition::topic)
+                    .distinct()
+                    .filter(name -> Objects.requireNonNull(image.topicsByName().get(name))
+                            .config()
+                            .isTiered())
+                    .forEach(name ->
+                            printProgress("Topic " + name + " is tiered. An election also discards the uploaded records"
+                                    + " beyond the elected log. To keep them, first run: runflat remote restore --topic "
+                                    + name));
             if (isDryRun || preview.stream().noneMatch(ForceElectionCommand::hasLeader)) {
                 printElections(new Result(false, preview));
                 return isDryRun || preview.isEmpty() ? ExitCode.OK : INCOMPLETE_EXIT_CODE;

@@ -26,8 +26,8 @@ final class BatchCursor {
         record Gap(OffsetRange range, Reason reason) implements Step {}
     }
 
-    /** {@code keys} is in the order of their base offsets. */
-    record Source(BucketReader bucket, String dataPrefix, List<ObjectKey> keys, SourceHistory history) {}
+    /** {@code keys} is in the order of their base offsets. No batch to be read has an epoch below {@code minEpoch}. */
+    record Source(BucketReader bucket, String dataPrefix, List<ObjectKey> keys, SourceHistory history, int minEpoch) {}
 
     /** An object whose base offset the cursor has reached. */
     private static final class Candidate {
@@ -49,12 +49,16 @@ final class BatchCursor {
     private int keyIndex;
     private long offset;
 
+    /** A log's epochs ascend, so a lower one is another history's, even if the metadata has lost that fork. */
+    private int minEpoch;
+
     /** The rest of the current chunk. */
     private ByteBuf batches = Unpooled.EMPTY_BUFFER;
 
     BatchCursor(Source source, long startOffset) {
         this.source = source;
         this.offset = startOffset;
+        this.minEpoch = source.minEpoch();
     }
 
     long getOffset() {
@@ -109,13 +113,15 @@ final class BatchCursor {
             if (endOffset <= offset) {
                 continue;
             }
-            if (!source.history().containsBatch(RecordBatches.getLeaderEpoch(batch, 0), endOffset)) {
+            int epoch = RecordBatches.getLeaderEpoch(batch, 0);
+            if (epoch < minEpoch || !source.history().containsBatch(epoch, endOffset)) {
                 batches = Unpooled.EMPTY_BUFFER;
             } else if (RecordBatches.isPlaceholder(batch, 0)) {
                 return skipGap(endOffset, Reason.LOST);
             } else {
                 Step step = new Step.Batch(batch, offset);
                 offset = endOffset;
+                minEpoch = epoch;
                 return step;
             }
         }

@@ -78,6 +78,9 @@ final class PartitionCopy {
     }
 
     RestoredPartition copyRecords(RecordSink sink) throws IOException {
+        source.keys().stream()
+                .filter(source.history()::precedesEmptyLog)
+                .forEach(key -> addMissingRange(key.baseOffset(), key.endOffset(), Reason.DISCARDED));
         long startOffset = findStartOffset();
         BatchCursor cursor = new BatchCursor(source, startOffset);
         TransactionOutcomes outcomes = new TransactionOutcomes(source);

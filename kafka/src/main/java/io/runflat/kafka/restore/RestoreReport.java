@@ -27,6 +27,7 @@ public record RestoreReport(
         DAMAGED("their object is damaged or unreadable"),
         LOST("the cluster had lost them before their upload"),
         UNKNOWN_HISTORY("their object is from a leader epoch that the catalog does not have"),
+        DISCARDED("they were uploaded before a forced election of an empty replica, which started another log"),
         UNDECIDED("only the records of transactions whose outcome is not in the bucket"),
         TOO_LARGE("the record is too large for the producer");
 

@@ -189,15 +189,16 @@ final class SourceCluster {
             Map<Integer, List<ObjectKey>> keys = listObjects(topic);
             for (int index = 0; index < topic.tieredPartitions().size(); index++) {
                 PartitionId id = new PartitionId(topic.id(), index);
+                SourceHistory history =
+                        new SourceHistory(topic.tieredPartitions().get(index));
+                List<ReplicaCatalog.Replica> partitionReplicas = replicas.getOrDefault(id, List.of());
                 var source = new BatchCursor.Source(
                         bucket,
                         prefix + StoreClient.formatDataPrefix(id),
                         Objects.requireNonNullElse(keys.remove(index), List.of()),
-                        new SourceHistory(topic.tieredPartitions().get(index)));
-                copies.put(
-                        id,
-                        new PartitionCopy(
-                                new TopicPartition(topic.name(), index), source, replicas.getOrDefault(id, List.of())));
+                        history,
+                        history.findStartEpoch(partitionReplicas));
+                copies.put(id, new PartitionCopy(new TopicPartition(topic.name(), index), source, partitionReplicas));
             }
             keys.keySet()
                     .forEach(index -> problems.accept(

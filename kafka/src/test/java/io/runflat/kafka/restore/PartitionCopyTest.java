@@ -42,6 +42,7 @@ import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A record's value is 1,000 times its leader epoch plus its offset. */
 class PartitionCopyTest {
@@ -247,6 +248,39 @@ class PartitionCopyTest {
         assertThat(offsets.stream().map(copy::translateOffset)).containsExactly(2L, 4L, 5L);
     }
 
+    /** Lost metadata had a partition with the same index, whose objects remain. */
+    @Test
+    void omitsTheObjectsOfAPredecessorWithoutAFork() throws IOException {
+        bucket.uploadBatches(List.of(createBatch(0, 0, 2, NO_PRODUCER), createBatch(0, 2, 9, NO_PRODUCER)), 0, 0);
+        storeReplica(0, new LogPosition(7, 2), 7);
+        assertThat(copyPartition(List.of()).getMissingRanges()).containsExactly(createRange(0, 2, Reason.NOT_UPLOADED));
+        assertThat(values).isEmpty();
+
+        bucket.objects.keySet().removeIf(key -> key.contains(ReplicaCatalog.PREFIX));
+        bucket.uploadBatches(List.of(createBatch(7, 0, 2, NO_PRODUCER)), 7, 0);
+        copyPartition(List.of());
+        assertThat(values).containsExactly(7_000L, 7_001L);
+    }
+
+    @Test
+    void listsTheUploadsFromBeforeAForcedElectionOfAnEmptyReplica() throws IOException {
+        bucket.uploadBatches(List.of(createBatch(0, 0, 4, NO_PRODUCER)), 0, 0);
+        deleted = deleted.withFork(3, new LogPosition(-1, 0));
+
+        assertThat(copyPartition(List.of()).getMissingRanges()).containsExactly(createRange(0, 4, Reason.DISCARDED));
+    }
+
+    @Test
+    @ExpectedToFail(value = "forced-election-discards-uploaded-records", withExceptions = AssertionError.class)
+    void restoresTheUploadsFromBeforeAForcedElectionOfAnEmptyReplica() throws IOException {
+        bucket.uploadBatches(List.of(createBatch(0, 0, 4, NO_PRODUCER)), 0, 0);
+        deleted = deleted.withFork(3, new LogPosition(-1, 0));
+
+        copyPartition(List.of());
+
+        assertThat(values).isEqualTo(listRange(0, 4));
+    }
+
     @Test
     void omitsTheObjectsOfAnElectionThatTheCatalogLacks() throws IOException {
         leaderEpoch = 0;
@@ -388,8 +422,12 @@ class PartitionCopyTest {
     }
 
     private void storeReplica(long startOffset, LogPosition highWatermark) {
+        storeReplica(startOffset, highWatermark, null);
+    }
+
+    private void storeReplica(long startOffset, LogPosition highWatermark, Integer startEpoch) {
         var catalog = new ReplicaCatalog(
-                List.of(new ReplicaCatalog.Replica(PARTITION_ID, startOffset, highWatermark)), List.of());
+                List.of(new ReplicaCatalog.Replica(PARTITION_ID, startOffset, highWatermark, startEpoch)), List.of());
         bucket.storeVersion(ReplicaCatalog.PREFIX + "1/", 1, ReplicaCatalog.CODEC.encode(catalog));
     }
 

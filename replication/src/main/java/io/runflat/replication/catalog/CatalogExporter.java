@@ -246,11 +246,13 @@ public final class CatalogExporter {
             Shard shard, List<ReplicaCatalog.Replica> replicas, Consumer<PartitionId> onCurrent) {
         for (Partition partition : shard.getPartitions()) {
             if (!partition.isClosed() && partition.getTopic().config().isTiered()) {
+                long startOffset = partition.getLogStartOffset();
                 long offset = partition.getHighWatermark();
                 replicas.add(new ReplicaCatalog.Replica(
                         partition.getId(),
-                        partition.getLogStartOffset(),
-                        new LogPosition(partition.getEpochHistory().findEpochOfOffset(offset), offset)));
+                        startOffset,
+                        new LogPosition(partition.getEpochHistory().findEpochOfOffset(offset), offset),
+                        startOffset < offset ? partition.getEpochHistory().findEpochOfOffset(startOffset) : null));
                 if (partition.isEpochMarkerCommitted()) {
                     onCurrent.accept(partition.getId());
                 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One broker's replicas of tiered topics. It shows which records have expired, and which have no object.
@@ -25,7 +26,12 @@ public record ReplicaCatalog(List<Replica> replicas, List<Leadership> leadership
 
     public static final MessageCodec<ReplicaCatalog> CODEC = MessageCodec.create(ReplicaCatalog.class);
 
-    public record Replica(PartitionId partitionId, long logStartOffset, LogPosition highWatermark) {
+    /** {@code startEpoch} is that of the first committed record. It is null without one, and before release 0.5.0. */
+    public record Replica(
+            PartitionId partitionId,
+            long logStartOffset,
+            LogPosition highWatermark,
+            @Nullable Integer startEpoch) {
         private boolean coversEntry(Replica other) {
             return logStartOffset >= other.logStartOffset && highWatermark.compareTo(other.highWatermark) >= 0;
         }
