@@ -100,6 +100,27 @@ final class TransactionHistoryTest {
         }
     }
 
+    /** The loss of a whole segment then leaves no earlier transaction undecided. */
+    @Test
+    void summaryEndsWithItsSegment() {
+        log.setConfig(new LogConfig(LogConfig.UNLIMITED, LogConfig.UNLIMITED, 20_000, Long.MAX_VALUE));
+        while (batches.size() < 5_000) {
+            appendBatch(ModelledTransactions.createBatch(random, batches, log.getEndPosition(), 70));
+        }
+        storage.scheduler.runForMs(2_000);
+
+        List<HeldRange> segments = log.getRanges().listHeldRanges();
+        assertThat(segments).hasSizeGreaterThan(5);
+        assertThat(log.getTransactionHistory()
+                        .findSummary(segments.get(2).range().endOffset()))
+                .isNotNull();
+        for (HeldRange segment : segments.subList(0, 3)) {
+            long endOffset = segment.range().endOffset();
+            assertThat(log.getTransactionHistory().findSummary(endOffset).startOffset())
+                    .isGreaterThanOrEqualTo(endOffset);
+        }
+    }
+
     /** The follower must not count a transaction as ended before it has the control batch, nor forget an open one. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9})

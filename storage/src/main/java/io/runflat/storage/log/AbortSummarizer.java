@@ -5,6 +5,7 @@ import io.runflat.storage.OffsetRange;
 import io.runflat.storage.StorageConfig;
 import io.runflat.storage.history.SummaryScan;
 import io.runflat.storage.history.TransactionTable;
+import io.runflat.storage.segment.Extent;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -13,8 +14,8 @@ import java.util.Queue;
  * Bounds the heap of one shard's indexes of aborted transactions, by summarizing the oldest entries of the largest. The
  * limits scale with the directory's memory budget; the comments give them for 1 GiB.
  *
- * <p>A {@code read_committed} consumer that reaches a summary first reads its control batches, so that range is read
- * twice. A lost range in a summary also fails such reads of the summary's earlier offsets.
+ * <p>A {@code read_committed} consumer that reaches a summary first scans ahead for its control batches. If one of
+ * those is in a lost range, the consumer stops at that transaction's first batch.
  */
 final class AbortSummarizer {
     /** Bounds the time of one call. A step passes up to one page. */
@@ -69,10 +70,15 @@ final class AbortSummarizer {
         return false;
     }
 
-    /** A lost range in a summary would make the summary's earlier records unreadable too. */
+    /**
+     * A transaction that crosses the end of a summary stays in the index. So a summary ends before a lost range, and
+     * with its segment, whose successor may be lost later.
+     */
     private boolean fitsIntoSummary(WalBackedLog log, OffsetRange range) {
         OffsetRange lost = log.damage.findLostRange(range.startOffset());
+        Extent extent = log.state.extents.findExtent(range.startOffset());
         return (lost == null || lost.startOffset() >= range.endOffset())
+                && (extent == null || !extent.isHeld() || extent.endOffset() >= range.endOffset())
                 && log.ranges.estimateBytes(range.startOffset(), range.endOffset()) <= maxSummaryBytes;
     }
 }
