@@ -209,6 +209,11 @@ final class TestDirectory implements DataDirectory {
     }
 
     @Override
+    public CompletableFuture<Void> shortenReplay() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
     public CompletableFuture<Void> close() {
         return CompletableFuture.completedFuture(null);
     }

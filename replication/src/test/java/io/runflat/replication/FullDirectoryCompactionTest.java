@@ -193,10 +193,33 @@ class FullDirectoryCompactionTest {
         assertLargeSegmentsAreCompacted();
     }
 
+    /** Other files have taken the copy reserve. */
     @Test
     @ExpectedToFail(value = "full-directory-cannot-rewrite-large-segments", withExceptions = AssertionError.class)
     void compactsLargeSegmentsWhoseBatchesAreInSharedFiles() {
         restartWithSharingOfAllBatches();
+        commitLargeBatches();
+
+        assertCompactionFreesDirectories(600);
+    }
+
+    @Test
+    void compactsLargeSegmentsWhoseBatchesAreInCopyFiles() {
+        restartWithSharing(new StorageConfig.Sharing(1, 0.01, 8, 0));
+        commitLargeBatches();
+        replicas.forEach(broker -> assertThat(broker.fileSystem.listFiles())
+                .anyMatch(file -> file.toString().endsWith(".copy")));
+        long sizeBytes = replicas.getFirst().getLog().getSizeBytes();
+        fillDirectories();
+
+        setLeaseRenewal(true);
+        cluster.scheduler.runForMs(30_000);
+
+        assertThat(replicas)
+                .allMatch(broker -> broker.getLog().getSizeBytes() < sizeBytes - 600 * TestBroker.BATCH_SIZE);
+    }
+
+    private void commitLargeBatches() {
         configureTopic(Map.of("segment.bytes", "200000"));
         TestBroker leader = replicas.getFirst();
         for (int index = 0; index < 100; index++) {
@@ -208,8 +231,6 @@ class FullDirectoryCompactionTest {
         }
         cluster.scheduler.runForMs(10_000);
         configureTopic(Map.of("cleanup.policy", "compact", "segment.bytes", "200000"));
-
-        assertCompactionFreesDirectories(600);
     }
 
     @Test
@@ -319,8 +340,12 @@ class FullDirectoryCompactionTest {
     }
 
     private void restartWithSharingOfAllBatches() {
+        restartWithSharing(new StorageConfig.Sharing(1, 0.01, 8, 1 << 24));
+    }
+
+    private void restartWithSharing(StorageConfig.Sharing sharing) {
         for (TestBroker broker : replicas) {
-            broker.storageConfig = broker.storageConfig.withSharing(new StorageConfig.Sharing(1, 0.01, 8, 1 << 24));
+            broker.storageConfig = broker.storageConfig.withSharing(sharing);
             broker.crash();
             broker.start();
         }

@@ -123,6 +123,12 @@ public interface DataDirectory {
     /** Returns the logs of one shard. The result belongs to that shard's event loop. */
     LogStore getLogStore(int shardIndex);
 
+    /**
+     * Writes a checkpoint if the next start would otherwise have to write segments again. Completes within 3 s, and
+     * never fails.
+     */
+    CompletableFuture<Void> shortenReplay();
+
     /** Writes the pending WAL entries and closes the files. */
     CompletableFuture<Void> close();
 }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.testkit.file.SimulatedDiskFaults.Operation;
 import java.io.IOException;
@@ -18,7 +19,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DirectoryHealthTest {
     private final SimulatedStorage storage = new SimulatedStorage(3).startDirectory();
@@ -181,7 +181,6 @@ final class DirectoryHealthTest {
 
     /** Other files take the free space, and only unused WAL files could give way. */
     @Test
-    @ExpectedToFail(value = "rebalance-under-load-fills-destination", withExceptions = AssertionError.class)
     void fullDirectoryWithoutLogsReleasesItsUnusedWalFiles() {
         storage.appendCommittedBatches(log, 1_000, 1_000);
         storage.getStore(0).deleteLog(log);
@@ -191,6 +190,32 @@ final class DirectoryHealthTest {
         storage.scheduler.runForMs(60_000);
 
         assertThat(storage.directory.getHealth()).isEqualTo(HEALTHY);
+    }
+
+    @Test
+    void powerLossDuringTheRemovalOfWalFilesKeepsTheId() {
+        boolean hasCrashed = true;
+        for (int operationCount = 0; hasCrashed; operationCount++) {
+            SimulatedStorage full = new SimulatedStorage(operationCount).startDirectory();
+            DirectoryId id = full.directory.getId();
+            full.appendCommittedBatches(full.createLog(0), 400, 500);
+            full.getStore(0).deleteLog(full.findLog(0));
+            full.scheduler.runForMs(10_000);
+            int fileCount = full.listFiles(".wal").size();
+            full.fileSystem.setCapacityBytes(full.fileSystem.getUsedBytes());
+            full.fileSystem.getFaults().crashAfterOperations(operationCount);
+            full.scheduler.runForMs(1_000);
+            hasCrashed = full.fileSystem.getFaults().hasCrashed();
+
+            full.process.losePower();
+            full.fileSystem.losePower();
+            full.startDirectory().scheduler.runForMs(1_000);
+
+            assertThat(full.directory.getId()).isEqualTo(id);
+            assertThat(full.listFiles(".wal")).hasSizeLessThan(fileCount);
+            assertThat(full.listFiles(".removed")).isEmpty();
+            assertThat(full.directory.getHealth()).isEqualTo(HEALTHY);
+        }
     }
 
     @Test

@@ -87,7 +87,7 @@ final class LostRangeTest {
         ByteBuf expected = TestBatch.encodeBatches(later);
         assertThat(storage.readToEnd(log, 20).slice(0, expected.readableBytes()))
                 .isEqualTo(expected);
-        assertThat(storage.findByTimestamp(log, 15, 0)).isEqualTo(new BatchLookup.Failed());
+        assertThat(storage.findByTimestamp(log, 15, 0)).isEqualTo(new BatchLookup.Failed(10));
         assertThat(((BatchLookup.Found) storage.findByTimestamp(log, 20, 0)).batch())
                 .isEqualTo(later.getFirst().toBytes());
     }

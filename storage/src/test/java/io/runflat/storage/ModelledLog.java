@@ -188,7 +188,7 @@ final class ModelledLog {
 
     private static void assertLookup(BatchLookup actual, Optional<TestBatch> expected, boolean mayBeAbsent) {
         if (mayBeAbsent) {
-            assertThat(actual).isEqualTo(new BatchLookup.Failed());
+            assertThat(actual).isInstanceOf(BatchLookup.Failed.class);
         } else if (expected.isEmpty()) {
             assertThat(actual).isEqualTo(new BatchLookup.NotFound());
         } else {

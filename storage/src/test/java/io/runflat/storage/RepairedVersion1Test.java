@@ -58,7 +58,7 @@ final class RepairedVersion1Test {
 
     @Test
     void copierCopiesReferencedBatches() throws IOException {
-        assertThat(collectSharedFiles()).isPositive();
+        assertThat(collectSharedFiles(false)).isPositive();
         checkLogs();
     }
 
@@ -66,7 +66,7 @@ final class RepairedVersion1Test {
     void copierSkipsASegmentWithAForeignHeader() throws IOException {
         corruptSegmentIds();
 
-        assertThat(collectSharedFiles()).isZero();
+        assertThat(collectSharedFiles(true)).isZero();
         assertThat(storage.readOnce(storage.findLog(0), 0, 2_000, Unpooled.buffer()))
                 .isEqualTo(ReadStatus.FAILED);
     }
@@ -114,12 +114,13 @@ final class RepairedVersion1Test {
         }
     }
 
-    /** Runs until the oldest shared file is deleted, and returns the size of all copy files. */
-    private long collectSharedFiles() throws IOException {
+    /** Returns the size of all copy files after a garbage collection. */
+    private long collectSharedFiles(boolean keepsOldestFile) throws IOException {
         Path oldestFile = storage.listFiles(".data").getFirst();
         storage.config = storage.config.withSharing(new StorageConfig.Sharing(1_024, 0.2, 1, 0));
         storage.startDirectory();
-        storage.scheduler.runUntil(() -> !storage.listFiles(".data").contains(oldestFile), 10_000);
+        storage.scheduler.runForMs(10_000);
+        assertThat(storage.listFiles(".data").contains(oldestFile)).isEqualTo(keepsOldestFile);
         assertThat(storage.listFiles(".copy")).isNotEmpty();
         long sizeBytes = 0;
         for (Path file : storage.listFiles(".copy")) {

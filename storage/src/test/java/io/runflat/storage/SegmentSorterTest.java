@@ -3,12 +3,14 @@ package io.runflat.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.LogPosition;
 import io.runflat.storage.io.BackgroundBudget;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -173,15 +175,52 @@ final class SegmentSorterTest {
     }
 
     @Test
-    void sortDoesNotStartWithoutSpaceForItsCopies() throws IOException {
+    void nearlyFullDirectorySortsWithoutBecomingFull() throws IOException {
         writeLogs(_ -> {});
-        storage.fileSystem.setCapacityBytes(sumFileBytes("") + 700 * 1024);
+        storage.fileSystem.setCapacityBytes(sumFileBytes("") + 850 * 1024);
 
         restartWithoutDeferral();
+        for (int tick = 0; tick < 200; tick++) {
+            storage.scheduler.runForMs(10);
+            assertThat(storage.directory.getHealth()).isEqualTo(DirectoryHealth.HEALTHY);
+        }
+
+        assertThat(storage.directory.getUnsortedBytes()).isZero();
+        assertAllBatches();
+    }
+
+    @Test
+    void fullDirectoryFreesADeletedLogWithFewReads() throws IOException {
+        writeLogs(_ -> {});
+        long sharedBytes = sumFileBytes(".data");
+        storage.getStore(1).deleteLog(storage.findLog(1));
+        storage.getStore(2).deleteLog(storage.findLog(2));
+        storage.scheduler.runForMs(10);
+        storage.fileSystem.setCapacityBytes(storage.fileSystem.getUsedBytes() + 256 * 1024);
+
+        AtomicLong readCount = restartAndCountSharedReads(StorageConfig.Deferral.DISABLED, _ -> 1);
         storage.scheduler.runForMs(2_000);
 
-        assertThat(storage.listFiles(".copy")).isEmpty();
+        assertThat(sumFileBytes(".data")).isLessThan(sharedBytes * 3 / 4);
+        assertThat(readCount.get()).isBetween(1L, BATCH_COUNT / 2L);
+        storage.assertLogEndsWith(storage.findLog(0), batchesByLog.getFirst());
+    }
+
+    @Test
+    void sortKeepsASharedFileThatItMayNotRead() {
+        writeLogs(_ -> {});
+        Path file = storage.listFiles(".data").get(2);
+        storage.config = storage.config.withDeferral(StorageConfig.Deferral.DISABLED);
+        storage.losePower();
+        new DeniedFiles(storage.fileSystem, Set.of(file)).startDirectory(storage);
+        storage.scheduler.runForMs(2_000);
+        assertThat(storage.directory.getUnsortedBytes()).isZero();
+
+        storage.restartAfterPowerLoss();
+        storage.scheduler.runForMs(20_000);
+
         assertAllBatches();
+        assertThat(storage.listFiles(".data")).doesNotContain(file);
     }
 
     @Test

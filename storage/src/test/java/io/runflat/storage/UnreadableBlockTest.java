@@ -66,6 +66,41 @@ final class UnreadableBlockTest {
     }
 
     @Test
+    void indexWithAPendingSectorIsReplaced() throws IOException {
+        Path index = storage.listFiles(".index").getFirst();
+        long sizeBytes = storage.fileSystem.getFileSize(index);
+        storage.fileSystem.markBlockUnreadable(index, 0);
+        storage.scheduler.runForMs(100_000);
+        long errorCount = storage.fileSystem.getFaults().getErrorCount();
+        storage.scheduler.runForMs(10_000);
+
+        assertThat(storage.directory.getHealth()).isEqualTo(DirectoryHealth.HEALTHY);
+        assertThat(storage.fileSystem.getFaults().getErrorCount()).isPositive().isEqualTo(errorCount);
+        assertThat(storage.fileSystem.getFileSize(index)).isBetween(sizeBytes / 2, sizeBytes);
+        storage.assertLogEndsWith(log, batches);
+    }
+
+    @Test
+    void flushToAnIndexWithAPendingSectorSucceeds() throws IOException {
+        storage.closeDirectory();
+        storage.config = storage.config.withScrub(StorageConfig.Scrub.DISABLED);
+        log = storage.startDirectory().createLog(1);
+        List<Path> otherIndexes = storage.listFiles(".index");
+        storage.appendCommittedBatches(log, 50, 500);
+        for (Path index : storage.listFiles(".index")) {
+            if (!otherIndexes.contains(index)) {
+                storage.fileSystem.markBlockUnreadable(index, 0);
+            }
+        }
+
+        batches = storage.appendCommittedBatches(log, 50, 500);
+
+        assertThat(storage.fileSystem.getFaults().getErrorCount()).isPositive();
+        assertThat(storage.directory.getHealth()).isEqualTo(DirectoryHealth.HEALTHY);
+        storage.assertLogEndsWith(log, batches);
+    }
+
+    @Test
     void manyUnreadableBlocksFailTheDirectory() {
         errorCondition = (file, index) -> file.equals(segment) && index % 4 > 0;
         storage.scheduler.runForMs(5_000);

@@ -176,8 +176,9 @@ public final class BrokerNode {
         // leases.
         replicaManager.stopReads();
         lifecycle.close();
-        return CompletableFuture.allOf(
-                directories.stream().map(DataDirectory::close).toArray(CompletableFuture[]::new));
+        return CompletableFuture.allOf(directories.stream()
+                .map(directory -> directory.shortenReplay().thenCompose(_ -> directory.close()))
+                .toArray(CompletableFuture[]::new));
     }
 
     public List<DataDirectory> getDirectories() {

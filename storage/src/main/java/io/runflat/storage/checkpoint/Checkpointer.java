@@ -51,7 +51,9 @@ public final class Checkpointer {
     public Checkpointer(
             DirectoryServices services,
             List<ShardLogStore> stores,
-            BiFunction<WalCursor, SharedFileRange, CheckpointSummary> summaryFactory) {
+            BiFunction<WalCursor, SharedFileRange, CheckpointSummary> summaryFactory,
+            long replayedBytes) {
+        this.coveredEntryBytes = -replayedBytes;
         this.services = services;
         this.context = services.context();
         this.background = context.background();
@@ -70,6 +72,11 @@ public final class Checkpointer {
         return lastSizeBytes;
     }
 
+    /** The WAL entries that a restart would replay. */
+    public long getReplayBytes() {
+        return services.walWriter().getWrittenEntryBytes() - coveredEntryBytes;
+    }
+
     /** Makes the next {@link #startCheckpointIfNeeded} start one regardless of the WAL's size. */
     public void requestCheckpoint() {
         requested = true;
@@ -79,8 +86,7 @@ public final class Checkpointer {
         if (attempt == null
                 && (requested
                         || services.segmentFiles().getProducerPages().needsCheckpoint()
-                        || services.walWriter().getWrittenEntryBytes() - coveredEntryBytes
-                                > context.config().wal().getMaxReplayBytes()
+                        || getReplayBytes() > context.config().wal().getMaxReplayBytes()
                         || services.walFiles().needsCheckpoint(context.status().isFull()))) {
             Attempt started = new Attempt(services.walWriter().getCursor(), new CheckpointWriter(context, staging));
             attempt = started;

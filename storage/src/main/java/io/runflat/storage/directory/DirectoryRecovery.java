@@ -143,7 +143,7 @@ public final class DirectoryRecovery {
         boolean walIntact = summary != null
                 && wal.replayEntries(summary.replayStart(), replayer::replayEntry)
                 && !wal.hasLostFile()
-                && wal.getFileCount() >= identity.walFileCount();
+                && wal.getFileCount() + wal.getRemovedFileCount() >= identity.walFileCount();
         return new Replay(identity, summary, wal, storedIdentity != null, checkpoint.isIntact(), walIntact);
     }
 
@@ -186,10 +186,10 @@ public final class DirectoryRecovery {
                     .withCurrentFormatVersion();
             identity.writeIdentity(context);
             writeCheckpoint(identity, wal, unusedFiles);
-            return assembleDirectory(lock, identity, wal, List.of());
+            return assembleDirectory(lock, identity, wal, List.of(), 0);
         }
         segmentFiles.getSharedFiles().setRange(summary.sharedFiles());
-        return assembleDirectory(lock, identity, wal, listing.orphanFiles());
+        return assembleDirectory(lock, identity, wal, listing.orphanFiles(), replayer.getReplayedBytes());
     }
 
     private Identity recreateIdentity(@Nullable CheckpointSummary summary) throws IOException {
@@ -232,7 +232,8 @@ public final class DirectoryRecovery {
         int endIndex = identity.sharedEndIndex();
         int oldestIndex = Math.min(segmentFiles.getSharedFiles().findFirstReferencedIndex(), endIndex);
         listSharedIndexes()
-                .filter(index -> index < oldestIndex)
+                .filter(index ->
+                        index < oldestIndex && !segmentFiles.getSharedFiles().isRetained(index))
                 .forEach(index -> unusedFiles.add(context.path().resolve(WalFile.getSharedPath(index))));
         unusedFiles.add(CheckpointWriter.getCheckpointPath(context));
         SharedFileRange range = new SharedFileRange(oldestIndex, endIndex);
@@ -254,7 +255,8 @@ public final class DirectoryRecovery {
         }
     }
 
-    private DataDirectory assembleDirectory(FileHandle lock, Identity identity, WalRecovery wal, List<Path> orphanFiles)
+    private DataDirectory assembleDirectory(
+            FileHandle lock, Identity identity, WalRecovery wal, List<Path> orphanFiles, long replayedBytes)
             throws IOException {
         quarantine.loadFiles();
         WalFilePool walFiles = wal.createFilePool();
@@ -282,6 +284,15 @@ public final class DirectoryRecovery {
         }
         HealthMonitor monitor = new HealthMonitor(services, shardLoops.getFirst(), stores, budget);
         return new RecoveredDirectory(
-                services, stores, monitor, lock, identity, random, orphanFiles, quarantine, wal.hasDiscardedFrame());
+                services,
+                stores,
+                monitor,
+                lock,
+                identity,
+                random,
+                orphanFiles,
+                quarantine,
+                wal.hasDiscardedFrame(),
+                replayedBytes);
     }
 }

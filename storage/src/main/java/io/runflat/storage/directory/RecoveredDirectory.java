@@ -18,9 +18,8 @@ import io.runflat.storage.io.DirectoryContext;
 import io.runflat.storage.io.IoTask;
 import io.runflat.storage.io.MonitoredLoop;
 import io.runflat.storage.log.DirectoryServices;
+import io.runflat.storage.log.SegmentOwnerAdapter;
 import io.runflat.storage.log.ShardLogStore;
-import io.runflat.storage.segment.CorruptionListener;
-import io.runflat.storage.segment.SegmentCopier;
 import io.runflat.storage.segment.SegmentSorter;
 import io.runflat.storage.wal.SharedFilePreparer;
 import io.runflat.storage.wal.SharedFileRange;
@@ -28,6 +27,7 @@ import io.runflat.storage.wal.WalCursor;
 import io.runflat.storage.wal.WalFile;
 import io.runflat.storage.wal.WalFileChecker;
 import io.runflat.storage.wal.WalFilePreparer;
+import io.runflat.storage.wal.WalFileRemover;
 import io.runflat.storage.wal.WalScrubber;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -46,6 +46,8 @@ final class RecoveredDirectory implements DataDirectory {
     /** The share of the scrub interval after which the WAL is verified. The rest is the time for that. */
     private static final double WAL_SCRUB_START_SHARE = 0.9;
 
+    private static final long SHUTDOWN_CHECKPOINT_TIMEOUT_MS = 3_000;
+    private static final long SHUTDOWN_POLL_INTERVAL_NANOS = 10_000_000;
     private static final int BACKLOG_LIMIT_DIVISOR = 8;
 
     private final DirectoryServices services;
@@ -60,10 +62,10 @@ final class RecoveredDirectory implements DataDirectory {
     private final Checkpointer checkpointer;
     private final WalFilePreparer walFilePreparer;
     private final SharedFilePreparer sharedFilePreparer;
-    private final SegmentCopier segmentCopier;
     private final SegmentSorter segmentSorter;
     private final WalScrubber walScrubber;
     private final WalFileChecker walFileChecker;
+    private final WalFileRemover walFileRemover;
     private volatile Identity identity;
     private volatile List<Integer> knownBrokerIds;
     private volatile boolean started;
@@ -84,7 +86,8 @@ final class RecoveredDirectory implements DataDirectory {
             RandomGenerator random,
             List<Path> orphanFiles,
             Quarantine quarantine,
-            boolean discardedFrame) {
+            boolean discardedFrame,
+            long replayedBytes) {
         this.services = services;
         this.context = services.context();
         this.stores = stores;
@@ -97,27 +100,20 @@ final class RecoveredDirectory implements DataDirectory {
         this.quarantine = quarantine;
         this.discardedFrame = discardedFrame;
         this.lastRewriteMs = context.clock().getMonotonicMs();
-        this.checkpointer = new Checkpointer(services, stores, this::createSummary);
+        this.checkpointer = new Checkpointer(services, stores, this::createSummary, replayedBytes);
         this.walFilePreparer =
                 new WalFilePreparer(context, services.walFiles(), identity.walSalt(), this::recordNewWalFile);
         this.sharedFilePreparer =
                 new SharedFilePreparer(context, services.walFiles(), identity.walSalt(), this::recordSharedEndIndex);
         this.walFileChecker =
                 new WalFileChecker(context, services.walFiles(), sharedFilePreparer, this::recordWalFileCount);
-        CorruptionListener corruptionListener =
-                (segment, range) -> stores.forEach(store -> store.reportCorruption(segment, range));
+        this.walFileRemover = new WalFileRemover(context, services.walFiles(), this::recordWalFileCount);
         this.segmentSorter = new SegmentSorter(
                 context,
                 services.segmentFiles(),
                 services.segmentWriter(),
                 monitor.getMemoryBudget(),
-                corruptionListener);
-        this.segmentCopier = new SegmentCopier(
-                context,
-                services.segmentFiles(),
-                services.segmentWriter(),
-                segmentSorter::isSorting,
-                corruptionListener);
+                new SegmentOwnerAdapter(stores));
         this.walScrubber = new WalScrubber(
                 context,
                 services.walFiles(),
@@ -285,6 +281,29 @@ final class RecoveredDirectory implements DataDirectory {
     }
 
     @Override
+    public CompletableFuture<Void> shortenReplay() {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        if (!started || getHealth() != DirectoryHealth.HEALTHY) {
+            return CompletableFuture.completedFuture(null);
+        }
+        // On a shard's loop, since the background loop may stall.
+        stores.getFirst().getLoop().scheduleMs(SHUTDOWN_CHECKPOINT_TIMEOUT_MS, () -> done.complete(null));
+        context.background().submitTask(0, () -> checkpointUntilReplayIsShort(done));
+        return done;
+    }
+
+    /** A replay within half of the pinned limit writes nothing. */
+    private void checkpointUntilReplayIsShort(CompletableFuture<Void> done) throws IOException {
+        if (checkpointer.getReplayBytes() <= context.config().memory().getPinnedLimitBytes() / 2) {
+            done.complete(null);
+        } else if (!done.isDone()) {
+            checkpointer.requestCheckpoint();
+            checkpointer.startCheckpointIfNeeded();
+            context.background().submitTask(SHUTDOWN_POLL_INTERVAL_NANOS, () -> checkpointUntilReplayIsShort(done));
+        }
+    }
+
+    @Override
     public synchronized CompletableFuture<Void> close() {
         if (closed == null) {
             closed = syncWalUnlessFailed()
@@ -324,7 +343,7 @@ final class RecoveredDirectory implements DataDirectory {
         services.segmentFiles().deleteFiles(quarantine.takeReleasedPaths());
         quarantine.removeDeletedFiles();
         segmentSorter.sortIfDue();
-        segmentCopier.collectGarbage();
+        walFileRemover.removeSurplusFiles(stores.stream().anyMatch(ShardLogStore::hasLogs));
         maintainWal();
         scrubWalIfDue();
         rewriteRecoveryFilesIfDue();

@@ -105,6 +105,12 @@ public final class IoScheduler {
         delayNextWrite(Math.max((long) (sizeBytes / flushShare), OPERATION_COST));
     }
 
+    /** Charges a write outside the queue of paced tasks, and returns the pause that must precede its successor. */
+    public synchronized long chargeWrite(long cost) {
+        delayNextWrite(cost);
+        return writeBucket.getWaitNanos(clock.getMonotonicNanos());
+    }
+
     /**
      * The first of consecutive syncs commits the file system's journal, and each further one only flushes the cache.
      */

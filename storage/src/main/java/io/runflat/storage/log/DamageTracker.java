@@ -15,8 +15,10 @@ import io.runflat.storage.segment.IndexEntry;
 import io.runflat.storage.segment.ReadResult;
 import io.runflat.storage.segment.Segment;
 import io.runflat.storage.segment.SegmentQuery;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +43,7 @@ final class DamageTracker implements LogDamage {
     private final Runnable onFirstCorruption;
     private final LogState state;
     private final LogIntegrity integrity;
+    private final Set<Long> listedSegmentIds = new HashSet<>();
     private long nextRecheckMs = Long.MIN_VALUE;
     private long nextSweepMs;
     private long sweepOffset;
@@ -198,6 +201,30 @@ final class DamageTracker implements LogDamage {
         }
     }
 
+    /**
+     * See {@link io.runflat.storage.segment.SegmentOwner#listUndamagedExtents}. One call runs at a time per segment.
+     */
+    void listUndamagedExtents(Segment segment, Consumer<List<Extent>> callback) {
+        long firstOffset = state.getFirstBatchOffset();
+        List<Extent> extents =
+                state.extents.listExtents(Math.max(firstOffset, segment.baseOffset()), Long.MAX_VALUE).stream()
+                        .filter(extent -> extent.isHeld() && extent.segment().id() == segment.id())
+                        .map(extent -> new Extent(
+                                extent.segment(),
+                                Math.max(firstOffset, extent.startOffset()),
+                                extent.endOffset(),
+                                extent.firstEntry()))
+                        .toList();
+        if (!extents.isEmpty()
+                && extents.stream().noneMatch(extent -> integrity.hasDamage(extent.startOffset(), extent.endOffset()))
+                && listedSegmentIds.add(segment.id())) {
+            log.submitBarrier(() -> {
+                listedSegmentIds.remove(segment.id());
+                callback.accept(extents);
+            });
+        }
+    }
+
     void recordCorruption(Extent extent, ReadResult.Corrupt range) {
         long startOffset = Math.max(range.startOffset(), Math.max(extent.startOffset(), state.getFirstBatchOffset()));
         long endOffset = Math.min(range.endOffset(), extent.endOffset());
@@ -212,7 +239,7 @@ final class DamageTracker implements LogDamage {
             }
             addLostRange(startOffset, endOffset);
         } else {
-            addCorruptRange(startOffset, endOffset);
+            addCorruptRange(extent.segment(), startOffset, endOffset);
         }
     }
 
@@ -236,7 +263,7 @@ final class DamageTracker implements LogDamage {
         });
     }
 
-    private void addCorruptRange(long startOffset, long endOffset) {
+    private void addCorruptRange(Segment segment, long startOffset, long endOffset) {
         boolean isFirst = !integrity.isDamaged();
         if (!integrity.addCorruptRange(startOffset, endOffset)) {
             return;
@@ -245,9 +272,10 @@ final class DamageTracker implements LogDamage {
         // A missing segment has thousands of ranges.
         LOGGER.atLevel(isFirst ? Level.WARN : Level.DEBUG)
                 .log(
-                        "Partition {} has corrupt or missing segment data at {}. It is repaired from other replicas; replace the disk if this recurs",
+                        "Partition {} has corrupt or missing segment data at {}, in segments/{}.*. It is repaired from other replicas; replace the disk if this recurs",
                         state.partitionId,
-                        new OffsetRange(startOffset, endOffset));
+                        new OffsetRange(startOffset, endOffset),
+                        segment.getBaseName());
         nextRecheckMs = shard.getTickTimeMs() + RECHECK_INTERVAL_MS;
         log.recordIntegrityChange();
         if (isFirst) {

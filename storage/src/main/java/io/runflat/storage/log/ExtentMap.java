@@ -144,19 +144,11 @@ final class ExtentMap {
                 || listExtents(offset, segment.endOffset()).stream().anyMatch(extent -> hasSegment(extent, segment));
     }
 
-    /**
-     * Returns the held extent that ends at {@code endOffset}, if its file contains its batches and nothing that is
-     * needed after them.
-     */
+    /** Returns the held extent that ends at {@code endOffset}, if nothing after its batches is needed. */
     @Nullable
     Extent findTruncatableExtent(long endOffset) {
         Extent extent = extentsByEndOffset.get(endOffset);
-        return extent != null
-                        && extent.isHeld()
-                        && !extent.segment().hasReferences()
-                        && !usesSegmentFrom(extent.segment(), endOffset)
-                ? extent
-                : null;
+        return extent != null && extent.isHeld() && !usesSegmentFrom(extent.segment(), endOffset) ? extent : null;
     }
 
     /** Returns the segment that a flush from {@code offset} may extend. */

@@ -23,6 +23,7 @@ import io.runflat.storage.segment.SegmentWriter;
 import io.runflat.storage.wal.EntryHeader;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ public final class LogReplayer {
     private final Map<PartitionId, LogState> logsByPartition = new LinkedHashMap<>();
     private final Long2ObjectHashMap<LogState> logsById = new Long2ObjectHashMap<>();
     private long highestLogId;
+    private long replayedBytes;
     private boolean diskFull;
 
     public LogReplayer(MemoryBudget budget, SegmentFiles segmentFiles, SegmentWriter segmentWriter, long nowMs) {
@@ -73,6 +75,10 @@ public final class LogReplayer {
         return highestLogId;
     }
 
+    public long getReplayedBytes() {
+        return replayedBytes;
+    }
+
     public ImageParts createImageParts() {
         return new ImageParts(nowMs);
     }
@@ -85,11 +91,12 @@ public final class LogReplayer {
         }
         LogCodec.restoreImage(log, state, parts, formatVersion, nowMs);
         log.removeSegmentsBelowStart();
-        flushIfOverBudget(log);
+        flushIfOverBudget();
     }
 
     public void replayEntry(EntryHeader header, ByteBuf payload, int formatVersion) throws IOException {
         highestLogId = Math.max(highestLogId, header.logId());
+        replayedBytes += payload.readableBytes();
         if (header.type() == EntryHeader.Type.CREATE) {
             PartitionId partitionId = LogCodec.decodePartitionId(payload);
             LogState existing = logsByPartition.get(partitionId);
@@ -111,7 +118,7 @@ public final class LogReplayer {
         log.advanceCommittedOffset(header.committedOffset());
         switch (header.type()) {
             case BATCHES -> {
-                flushIfOverBudget(log);
+                flushIfOverBudget();
                 LogCodec.appendBatches(log, payload, nowMs);
             }
             case EPOCH_MARKER ->
@@ -181,11 +188,34 @@ public final class LogReplayer {
         history.queuePages(segmentFiles.getProducerPages()::tryAddPage);
     }
 
-    /** The WAL may be larger than the memory budget. On a full disk, the budget is exceeded instead. */
-    private void flushIfOverBudget(LogState log) throws IOException {
-        if (diskFull || log.tail.getFlushableBytes() == 0 || budget.hasCapacity(0)) {
+    /**
+     * The WAL may be larger than the memory budget. Flushing the largest logs frees the most memory per write. On a
+     * full disk, or if too little is committed for large writes, the budget is exceeded instead.
+     */
+    private void flushIfOverBudget() throws IOException {
+        if (diskFull || budget.hasCapacity(0)) {
             return;
         }
+        long flushableBytes =
+                memories.stream().mapToLong(ShardMemory::getFlushableBytes).sum();
+        long remainingBytes = budget.getConfig().getFlushTargetBytes();
+        if (flushableBytes < remainingBytes) {
+            return;
+        }
+        List<LogState> logs = getLogs().stream()
+                .filter(log -> log.tail.getFlushableBytes() > 0)
+                .sorted(Comparator.comparingLong(log -> -log.tail.getFlushableBytes()))
+                .toList();
+        for (LogState log : logs) {
+            remainingBytes -= log.tail.getFlushableBytes();
+            flushLog(log);
+            if (diskFull || remainingBytes <= 0) {
+                return;
+            }
+        }
+    }
+
+    private void flushLog(LogState log) throws IOException {
         CodeProbes.recordHit("storage.flush_during_recovery");
         long offset = log.tail.getFlushedOffset();
         List<BatchRun> runs = log.tail.pinUnflushedRuns(

@@ -203,7 +203,7 @@ final class RangeTracker implements LogRanges {
 
     @Override
     public long getTruncatableBytes(OffsetRange range) {
-        Extent extent = state.extents.findTruncatableExtent(range.endOffset());
+        Extent extent = findTruncatableExtent(range.endOffset());
         return extent == null ? 0 : extent.segment().batchBytes();
     }
 
@@ -312,10 +312,19 @@ final class RangeTracker implements LogRanges {
     void repeatTruncations() {
         for (Extent extent : state.extents.getExtents()) {
             if (extent.endOffset() < extent.segment().endOffset()
-                    && state.extents.findTruncatableExtent(extent.endOffset()) != null) {
+                    && findTruncatableExtent(extent.endOffset()) != null) {
                 log.shard.submitter.submitBarrier(() -> truncateFile(extent));
             }
         }
+    }
+
+    /** A truncation frees nothing in shared files. */
+    private @Nullable Extent findTruncatableExtent(long endOffset) {
+        Extent extent = state.extents.findTruncatableExtent(endOffset);
+        return extent == null
+                        || log.shard.services.segmentFiles().getSharedFiles().containsSegment(extent.segment())
+                ? null
+                : extent;
     }
 
     private void truncateFile(Extent extent) {
@@ -334,7 +343,7 @@ final class RangeTracker implements LogRanges {
         List<Segment> unused = state.replaceRange(replacement);
         long baseOffset = replacement.segment().baseOffset();
         // Determined now, because a later replacement may not be durable at the barrier.
-        Extent prefix = state.extents.findTruncatableExtent(baseOffset);
+        Extent prefix = findTruncatableExtent(baseOffset);
         log.journal.logMutation(EntryHeader.Type.REPLACE, replacement.encodeReplacement(Unpooled.buffer()));
         coldReader.removeWindows(
                 replacement.segment().baseOffset(), replacement.segment().endOffset());

@@ -16,8 +16,6 @@ import io.runflat.storage.io.DelayProbe;
 import io.runflat.storage.io.DirectoryIoStatus;
 import io.runflat.storage.memory.ShardMemory;
 import io.runflat.storage.segment.ProducerPageFiles;
-import io.runflat.storage.segment.ReadResult;
-import io.runflat.storage.segment.Segment;
 import io.runflat.storage.wal.WalSubmitter;
 import java.util.Collection;
 import java.util.Iterator;
@@ -26,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +54,7 @@ public final class ShardLogStore implements LogStore {
     private boolean areSummariesDue;
     private int recheckIndex;
 
+    private volatile boolean hasLogs;
     private volatile long backlogBytes;
     private volatile long walBacklogBytes;
 
@@ -226,12 +226,22 @@ public final class ShardLogStore implements LogStore {
         return closed;
     }
 
-    /** Ignores a {@code segment} that no log of this shard uses. Thread-safe. */
-    public void reportCorruption(Segment segment, ReadResult.Corrupt range) {
+    /** Thread-safe. */
+    public EventLoop getLoop() {
+        return shard.loop;
+    }
+
+    /** Thread-safe. */
+    public boolean hasLogs() {
+        return hasLogs;
+    }
+
+    /** Does nothing unless the log is open. Thread-safe. */
+    void runOnLog(PartitionId partitionId, Consumer<WalBackedLog> action) {
         shard.loop.execute(() -> {
-            WalBackedLog log = logs.get(segment.partitionId());
+            WalBackedLog log = logs.get(partitionId);
             if (log != null && !log.core.isClosed() && !status.isStopped()) {
-                log.damage.recordSegmentCorruption(segment, range);
+                action.accept(log);
             }
         });
     }
@@ -240,6 +250,7 @@ public final class ShardLogStore implements LogStore {
         JournaledLog core = new JournaledLog(shard, state, damagePublisher::recordChange);
         WalBackedLog log = new WalBackedLog(core, flusher, coldCache, scrubber::expediteLog);
         logs.put(state.partitionId, log);
+        hasLogs = true;
         return log;
     }
 
@@ -259,6 +270,7 @@ public final class ShardLogStore implements LogStore {
         walBacklogBytes = submitter.getUnsyncedBytes();
         backlogBytes = Math.max(submitter.getUnsyncedBytes(), memory.getFlushableBytes());
         memory.setLogCount(logs.size());
+        hasLogs = !logs.isEmpty();
         memory.evictExcess();
         coldCache.expireWindows(shard.getTickTimeMs());
         delayProbe.setAppending(submitter.hasAppendedWithin(RECENT_APPEND_NANOS));

@@ -30,7 +30,10 @@ final class ReferenceReader {
     private ByteBuffer copyWindow = ByteBuffer.allocate(0);
 
     private long copyWindowPosition;
-    private int unsortedReadCount;
+    private int sharedReadCount;
+    private boolean hasCopyFile;
+    private boolean hasCorruptCopy;
+    private @Nullable Path damagedSharedFile;
 
     /** No other reader may use {@code readBuffer}. */
     ReferenceReader(
@@ -46,7 +49,7 @@ final class ReferenceReader {
 
     /** Each unsorted batch takes one operation, and a query may use only those for which it was charged. */
     boolean hasReachedReadLimit() {
-        return unsortedReadCount >= maxUnsortedReadCount;
+        return hasSmallReferences && sharedReadCount >= maxUnsortedReadCount;
     }
 
     /** Returns null if the batch is corrupt or missing. The result is valid until the next call. */
@@ -55,21 +58,33 @@ final class ReferenceReader {
         if (reference.fileIndex() == BatchReference.REPAIR_FILE) {
             return readSingleBatch(SegmentFiles.getPath(context, segment, Segment.REPAIR_SUFFIX), reference);
         }
-        // The shared file outlasts the sort while other segments need it.
-        ByteBuf batch = hasSmallReferences && unsortedReadCount == 0 ? readCopy(reference, true) : null;
+        // The copy file comes first, since only it outlasts the shared file.
+        ByteBuf batch = sharedReadCount == 0 || hasCopyFile ? readCopy(reference, hasSmallReferences) : null;
         if (batch != null) {
-            CodeProbes.recordHit("storage.sorted_batch_read");
+            CodeProbes.recordHit(hasSmallReferences ? "storage.sorted_batch_read" : "storage.copy_file_read");
             return batch;
         }
 
         // In this order, a concurrent move from the shared file to the copy file cannot hide the batch.
-        batch = readSingleBatch(context.path().resolve(WalFile.getSharedPath(reference.fileIndex())), reference);
-        CodeProbes.recordHit(batch != null ? "storage.shared_file_read" : "storage.copy_file_read");
-        if (hasSmallReferences) {
-            CodeProbes.recordHit("storage.unsorted_read");
-            unsortedReadCount++;
-        }
-        return batch != null ? batch : readCopy(reference, false);
+        Path sharedPath = context.path().resolve(WalFile.getSharedPath(reference.fileIndex()));
+        batch = readSingleBatch(sharedPath, reference);
+        CodeProbes.recordHit(hasSmallReferences ? "storage.unsorted_read" : "storage.shared_file_read");
+        sharedReadCount++;
+        hasCorruptCopy |= batch != null && hasCopyFile;
+        batch = batch != null ? batch : readCopy(reference, false);
+        damagedSharedFile = batch == null ? sharedPath : damagedSharedFile;
+        return batch;
+    }
+
+    /** Returns whether a shared file had a batch that the copy file lacks. */
+    boolean hasCorruptCopy() {
+        return hasCorruptCopy;
+    }
+
+    /** The shared file of the last batch that was corrupt or missing, if any. */
+    @Nullable
+    Path getDamagedSharedFile() {
+        return damagedSharedFile;
     }
 
     private @Nullable ByteBuf readSingleBatch(Path path, BatchReference reference) throws IOException {
@@ -86,7 +101,8 @@ final class ReferenceReader {
             Path path = SegmentFiles.getPath(context, segment, Segment.COPY_SUFFIX);
             int sizeBytes = Math.max(reference.sizeBytes(), readAheadBytes);
             copyWindow = readBlocks(path, position, sizeBytes);
-            if (allowsIncompleteCopy && !copyWindow.hasRemaining()) {
+            hasCopyFile = copyWindow.hasRemaining() || context.fileSystem().exists(path);
+            if (allowsIncompleteCopy && !hasCopyFile) {
                 copyWindow =
                         readBlocks(SegmentFiles.getPath(context, segment, Segment.SORT_SUFFIX), position, sizeBytes);
             }

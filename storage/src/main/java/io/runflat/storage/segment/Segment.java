@@ -178,7 +178,7 @@ public record Segment(
     }
 
     /** The file name without suffix. */
-    String getBaseName() {
+    public String getBaseName() {
         return partitionId + "_" + baseOffset + "_" + HexFormat.of().toHexDigits(id);
     }
 

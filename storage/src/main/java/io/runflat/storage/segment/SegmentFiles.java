@@ -75,10 +75,6 @@ public final class SegmentFiles {
         return getDirectory(context).resolve(segment.getBaseName() + suffix);
     }
 
-    static Path getTemporaryCopyPath(DirectoryContext context) {
-        return getDirectory(context).resolve("copy.tmp");
-    }
-
     private static Path getDirectory(DirectoryContext context) {
         return context.path().resolve(DIRECTORY_NAME);
     }
@@ -167,7 +163,8 @@ public final class SegmentFiles {
 
     /** Registers the {@code segments} that need shared files, and compares them with the directory. */
     public Listing recoverSegments(Collection<Segment> segments) throws IOException {
-        context.fileSystem().deleteIfExists(getTemporaryCopyPath(context));
+        // Releases before 0.5.0 collected garbage through this file.
+        context.fileSystem().deleteIfExists(getDirectory(context).resolve("copy.tmp"));
         // By ID, since formatting every name would take most of the start-up time of a large directory.
         Long2ObjectHashMap<Segment> segmentsById = new Long2ObjectHashMap<>(2 * segments.size(), 0.6f);
         for (Segment segment : segments) {
@@ -189,11 +186,15 @@ public final class SegmentFiles {
             if (id.isPresent() && suffix.equals(ProducerPageFiles.SUFFIX)) {
                 producerPages.addFile(id.getAsLong());
             }
-            if (id.isEmpty() || !SUFFIXES.contains(suffix)) {
+            if (id.isEmpty()) {
                 continue;
             }
             Segment segment = segmentsById.get(id.getAsLong());
-            if (segment == null) {
+            if (!SUFFIXES.contains(suffix)) {
+                sharedFiles
+                        .getIncompleteCopies()
+                        .recoverMarker(getDirectory(context).resolve(name), suffix, segment);
+            } else if (segment == null) {
                 orphanFiles.add(getDirectory(context).resolve(name));
             } else if (suffix.equals(Segment.COPY_SUFFIX)) {
                 sharedFiles.removeSegment(segment);
@@ -208,11 +209,22 @@ public final class SegmentFiles {
                         .toList());
     }
 
+    /** Has the copy file of {@code segment} written again, from its shared files. Thread-safe. */
+    void reportCorruptCopy(Segment segment) {
+        context.background().submitTask(0, () -> {
+            deleteQueuedFiles();
+            if (context.fileSystem().exists(getPath(context, segment, Segment.COPY_SUFFIX))) {
+                sharedFiles.retainFilesOfCorruptCopy(segment);
+            }
+        });
+    }
+
     /** Thread-safe. */
     public void deleteSegments(List<Segment> segments) {
         context.background().submitTask(0, () -> {
             for (Segment segment : segments) {
                 sharedFiles.removeSegment(segment);
+                sharedFiles.getIncompleteCopies().releaseFiles(segment);
                 deleteFiles(SUFFIXES.stream()
                         .map(suffix -> getPath(context, segment, suffix))
                         .toList());

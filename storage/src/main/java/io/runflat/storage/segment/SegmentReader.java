@@ -9,18 +9,27 @@ import io.runflat.storage.io.DirectoryContext;
 import io.runflat.storage.io.MonitoredLoop;
 import io.runflat.storage.memory.MemoryBudget;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs queries on the read loops. Callers first charge a query's cost to the background budget. A file is open only
  * during a query. Thread-safe.
  */
 public final class SegmentReader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentReader.class);
+
     private final DirectoryContext context;
     private final MemoryBudget budget;
     private final List<ReadBuffer> readBuffers;
+    private final SegmentFiles files;
+    private final Set<Path> reportedSharedFiles = ConcurrentHashMap.newKeySet();
     private final UnsortedSegments unsortedSegments;
     private final ProducerPageFiles producerPages;
 
@@ -28,6 +37,7 @@ public final class SegmentReader {
         this.unsortedSegments = files.getSharedFiles().getUnsortedSegments();
         this.producerPages = files.getProducerPages();
         this.context = context;
+        this.files = files;
         this.budget = budget;
         this.readBuffers = readLoops.stream()
                 .map(loop -> new ReadBuffer(new MonitoredLoop(loop)))
@@ -64,6 +74,7 @@ public final class SegmentReader {
             if (!context.status().isStopped()) {
                 try (SegmentScanner scanner = new SegmentScanner(context, extent, epochs, buffer, readBytes)) {
                     result = new ExtentQueries(scanner, extent, budget).runQuery(query);
+                    reportFindings(segment, scanner.getReferenceReader());
                 } catch (IOException e) {
                     context.status().failDirectory(e);
                 }
@@ -113,6 +124,20 @@ public final class SegmentReader {
         try (FileHandle file =
                 StoredFiles.openIfReadable(context.fileSystem(), SegmentFiles.getDataPath(context, segment))) {
             return file != null && file.getSize() >= minSizeBytes;
+        }
+    }
+
+    private void reportFindings(Segment segment, ReferenceReader reader) {
+        if (reader.hasCorruptCopy()) {
+            files.reportCorruptCopy(segment);
+        }
+        Path sharedFile = reader.getDamagedSharedFile();
+        if (sharedFile != null && reportedSharedFiles.add(sharedFile)) {
+            LOGGER.warn(
+                    "A batch of {} is corrupt or missing both in {} and in {}. If no replica has it, restore one of these files",
+                    segment.partitionId(),
+                    sharedFile,
+                    SegmentFiles.getPath(context, segment, Segment.COPY_SUFFIX));
         }
     }
 

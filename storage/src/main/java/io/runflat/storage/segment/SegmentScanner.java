@@ -204,6 +204,10 @@ final class SegmentScanner implements Closeable {
         return nextPosition;
     }
 
+    ReferenceReader getReferenceReader() {
+        return referenceReader;
+    }
+
     /** Returns whether a query that may return a prefix must end. */
     boolean hasReachedReadLimit() {
         return referenceReader.hasReachedReadLimit();

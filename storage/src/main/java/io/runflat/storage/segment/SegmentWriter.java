@@ -1,8 +1,11 @@
 package io.runflat.storage.segment;
 
+import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
+
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
+import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem.OpenMode;
 import io.runflat.storage.EpochHistory;
@@ -96,38 +99,65 @@ public final class SegmentWriter {
                 index.findLastEntry(successor.firstEntry(), entry -> entry.offset() <= segment.endOffset()));
     }
 
-    /** Returns whether the file of {@code segment} exists, and its permissions allow {@link #truncateFile}. */
+    /** Returns whether the files of {@code segment} exist, and their permissions allow {@link #truncateFile}. */
     public boolean canTruncateFile(Segment segment) throws IOException {
-        Path path = SegmentFiles.getDataPath(context, segment);
-        try (FileHandle file = context.fileSystem().exists(path) ? openForTruncation(path) : null) {
+        return canTruncateFile(SegmentFiles.getDataPath(context, segment))
+                && (!segment.hasReferences()
+                        || canTruncateFile(SegmentFiles.getPath(context, segment, Segment.COPY_SUFFIX)));
+    }
+
+    private boolean canTruncateFile(Path path) throws IOException {
+        try (FileHandle file = openForTruncation(path)) {
             return file != null;
         }
     }
 
-    /** Frees the blocks after the last batch of {@code extent}, unless that is corrupt or the file is not writable. */
+    /**
+     * Frees the blocks after the last batch of {@code extent}, also in the copy file, unless a batch or reference on
+     * the way is corrupt or the file is not writable.
+     */
     public void truncateFile(Extent extent, EpochHistory epochs) throws IOException {
+        Segment segment = extent.segment();
         long endPosition;
+        long copyEndPosition = -1;
         try (SegmentScanner scanner = new SegmentScanner(context, extent, epochs, readBuffer, staging.capacity())) {
-            scanner.seekToLastEntry(entry -> entry.offset() < extent.endOffset());
+            if (segment.hasReferences()) {
+                scanner.seekTo(extent.firstEntry().offset(), extent.firstEntry().position());
+            } else {
+                scanner.seekToLastEntry(entry -> entry.offset() < extent.endOffset());
+            }
             while (!scanner.isAtEnd()) {
                 if (!scanner.nextBatch(true)) {
                     return;
                 }
+                BatchReference reference = scanner.getReference();
+                if (reference != null && reference.fileIndex() != BatchReference.REPAIR_FILE) {
+                    copyEndPosition = reference.copyPosition() + reference.sizeBytes();
+                }
                 context.background().getLoop().recordProgress();
             }
-            endPosition = Blocks.alignUp(scanner.getNextPosition());
+            endPosition = scanner.getNextPosition();
         }
-        try (FileHandle file = openForTruncation(SegmentFiles.getDataPath(context, extent.segment()))) {
+        if (copyEndPosition >= 0) {
+            truncateFile(SegmentFiles.getPath(context, segment, Segment.COPY_SUFFIX), copyEndPosition);
+        }
+        truncateFile(SegmentFiles.getDataPath(context, segment), endPosition);
+    }
+
+    private void truncateFile(Path path, long endPosition) throws IOException {
+        try (FileHandle file = openForTruncation(path)) {
             if (file != null) {
                 CodeProbes.recordHit("storage.segment_truncated");
-                file.truncate(endPosition);
+                file.truncate(Blocks.alignUp(endPosition));
             }
         }
     }
 
     private @Nullable FileHandle openForTruncation(Path path) throws IOException {
         try {
-            return context.fileSystem().openFile(path, OpenMode.DIRECT_WRITE);
+            return context.fileSystem().exists(path)
+                    ? context.fileSystem().openFile(path, OpenMode.DIRECT_WRITE)
+                    : null;
         } catch (AccessDeniedException e) {
             LOGGER.warn("Permission to truncate {} is denied, so it is freed only as a whole", path);
             return null;
@@ -187,22 +217,44 @@ public final class SegmentWriter {
         return append.describeSegment();
     }
 
+    /**
+     * Replaces an index that was restored with another owner, or that has a bad block, which the kernel reads before a
+     * partial write. The scrub rebuilds its slots.
+     */
     private void writeIndexSlots(Segment segment, long firstSlot, ByteBuffer slots) throws IOException {
-        try (FileHandle file = openIndex(SegmentFiles.getIndexPath(context, segment))) {
+        try {
+            writeIndexFile(segment, firstSlot, slots.duplicate());
+        } catch (IOException e) {
+            Path path = SegmentFiles.getIndexPath(context, segment);
+            if (!(e instanceof AccessDeniedException) && (e instanceof DiskFullException || !hasBadBlock(path))) {
+                throw e;
+            }
+            CodeProbes.recordHit("storage.index_replaced");
+            context.fileSystem().deleteIfExists(path);
+            writeIndexFile(segment, firstSlot, slots);
+        }
+    }
+
+    private boolean hasBadBlock(Path path) throws IOException {
+        ByteBuffer block = Blocks.allocateBuffer(BLOCK_SIZE);
+        try (FileHandle file = context.fileSystem().openFile(path, OpenMode.DIRECT_READ)) {
+            for (long position = 0; position < file.getSize(); position += BLOCK_SIZE) {
+                context.blockReader().readBlocks(file, path, block.clear(), position);
+                if (context.blockReader().isBadBlock(path, position)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    private void writeIndexFile(Segment segment, long firstSlot, ByteBuffer slots) throws IOException {
+        try (FileHandle file =
+                context.fileSystem().openFile(SegmentFiles.getIndexPath(context, segment), OpenMode.BUFFERED)) {
             if (firstSlot == 1) {
                 file.write(segment.createIndexHeader(), 0);
             }
             file.write(slots, firstSlot * IndexEntry.SIZE);
-        }
-    }
-
-    /** An index that was restored with another owner is replaced, and the scrub rebuilds its slots. */
-    private FileHandle openIndex(Path path) throws IOException {
-        try {
-            return context.fileSystem().openFile(path, OpenMode.BUFFERED);
-        } catch (AccessDeniedException e) {
-            context.fileSystem().deleteIfExists(path);
-            return context.fileSystem().openFile(path, OpenMode.BUFFERED);
         }
     }
 

@@ -2,6 +2,7 @@ package io.runflat.storage.wal;
 
 import io.runflat.storage.StorageConfig;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WalFilePool {
     private static final int MIN_SPARE_FILE_COUNT = 8;
+
+    /** The free files of a directory without spare space. */
+    static final int LOW_SPACE_FREE_FILE_COUNT = 2;
 
     private final int maxFileCount;
     private final int normalFileCount;
@@ -84,6 +88,18 @@ public final class WalFilePool {
     /** Returns false if {@code file} is not free. */
     synchronized boolean removeFreeFile(WalFile file) {
         return freeFiles.remove(file);
+    }
+
+    /**
+     * Removes and returns the free files that a full directory does not keep. Logs would need the normal size again.
+     */
+    synchronized List<WalFile> removeSurplusFiles(boolean hasLogs) {
+        List<WalFile> surplus = new ArrayList<>();
+        while (freeFiles.size() > LOW_SPACE_FREE_FILE_COUNT && (!hasLogs || getFileCount() > normalFileCount)) {
+            surplus.add(freeFiles.removeLast());
+        }
+        surplus.forEach(sparseFiles::remove);
+        return surplus;
     }
 
     /** Removes and returns all spare files if {@code file} is among them. {@link #addSharedFiles} must follow. */

@@ -54,10 +54,19 @@ public final class WalFilePreparer {
             pool.addFreeFile(unpublishedFile);
             unpublishedFile = null;
         }
-        if (!running && pool.needsNewFile() && (!context.status().isFull() || pool.getFreeCount() == 0)) {
+        if (!running && pool.needsNewFile() && hasSpaceForFile()) {
             running = true;
+            context.status().consumeSpareBytes(context.config().wal().fileBytes());
             context.background().submitTask(0, () -> continueFile(0));
         }
+    }
+
+    /** Files beyond these counts would fill the directory, and the {@link WalFileRemover} would delete them. */
+    private boolean hasSpaceForFile() {
+        return context.status().isFull()
+                ? pool.getFreeCount() == 0
+                : context.status().getSpareBytes() >= context.config().wal().fileBytes()
+                        || pool.getFreeCount() < WalFilePool.LOW_SPACE_FREE_FILE_COUNT;
     }
 
     private void continueFile(int position) throws IOException {

@@ -40,6 +40,7 @@ public final class WalRecovery {
     private WalCursor cursor = WalCursor.beforeAnyFile(1);
     private long metadataVersion;
     private int nextFileIndex;
+    private int removedFileCount;
     private int sharedEndIndex;
     private boolean sharedFileLost;
     private boolean discardedFrame;
@@ -51,6 +52,7 @@ public final class WalRecovery {
         for (String name : context.fileSystem().listDirectory(context.path().resolve(WalFile.DIRECTORY_NAME))) {
             WalFile file = WalFile.parseName(name);
             if (file == null) {
+                removedFileCount += name.endsWith(WalFileRemover.REMOVED_SUFFIX) ? 1 : 0;
                 continue;
             }
             nextFileIndex = Math.max(nextFileIndex, file.index() + 1);
@@ -106,6 +108,11 @@ public final class WalRecovery {
         }
         firstSequences.put(file, firstSequence);
         return true;
+    }
+
+    /** Counts the files whose removal a crash has interrupted. */
+    public int getRemovedFileCount() {
+        return removedFileCount;
     }
 
     /** Counts the recycled files. */

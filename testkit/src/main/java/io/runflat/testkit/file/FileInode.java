@@ -22,12 +22,28 @@ final class FileInode implements Inode {
     final FileContent current = new FileContent();
     final FileContent durable = new FileContent();
     private final List<Change> unsyncedChanges = new ArrayList<>();
+    private final BitSet unreadableBlocks = new BitSet();
     int handleCount;
     boolean linked = true;
     boolean locked;
 
     long getAllocatedBytes() {
         return (long) FileContent.countBlocks(current.getSize()) * BLOCK_SIZE;
+    }
+
+    void markBlockUnreadable(long position) {
+        unreadableBlocks.set((int) (position / BLOCK_SIZE));
+    }
+
+    boolean hasUnreadableBlock(long position, int byteCount) {
+        int index = unreadableBlocks.nextSetBit((int) (position / BLOCK_SIZE));
+        return byteCount > 0 && index >= 0 && (long) index * BLOCK_SIZE < position + byteCount;
+    }
+
+    /** The kernel reads a block before it writes a part of it. */
+    boolean needsUnreadableBlock(long position, int byteCount) {
+        return (position % BLOCK_SIZE != 0 && hasUnreadableBlock(position, 1))
+                || ((position + byteCount) % BLOCK_SIZE != 0 && hasUnreadableBlock(position + byteCount, 1));
     }
 
     /** Consumes {@code byteCount} bytes of {@code source}. */
@@ -40,6 +56,7 @@ final class FileInode implements Inode {
                     ? new byte[BLOCK_SIZE]
                     : current.getBlock(index).clone();
             source.get(block, offset, length);
+            unreadableBlocks.clear(index);
             next += length;
             current.setBlock(index, block, next);
             long endPosition = Math.min(current.getSize(), (index + 1L) * BLOCK_SIZE);

@@ -34,6 +34,9 @@ final class SimulatedFileHandle implements FileHandle {
         checkOpen();
         checkAlignment(position, destination.remaining());
         faults.checkOperation(Operation.READ, path);
+        if (file.hasUnreadableBlock(position, destination.remaining())) {
+            faults.throwFault(Operation.READ, path);
+        }
         return file.current.read(destination, position);
     }
 
@@ -42,6 +45,9 @@ final class SimulatedFileHandle implements FileHandle {
         checkWritable();
         int length = source.remaining();
         checkAlignment(position, length);
+        if (file.needsUnreadableBlock(position, length)) {
+            faults.throwFault(Operation.WRITE, path);
+        }
         boolean failing = faults.drawFault(Operation.WRITE, path);
         long allocatedBytes = file.getAllocatedBytes();
         int byteCount = Math.clamp(allocatedBytes + fileSystem.getFreeBytes() - position, 0, length);

@@ -208,6 +208,14 @@ public final class SimulatedFileSystem implements FileSystem {
         inode.durable.flipBits(position, mask);
     }
 
+    /**
+     * Fails reads and partial writes of the block at {@code position}, as Linux does for a pending sector. A write of
+     * the whole block or a power loss ends that.
+     */
+    public void markBlockUnreadable(Path file, long position) throws IOException {
+        getFile(file).markBlockUnreadable(position);
+    }
+
     Consumer<byte[]> getDurabilityListener() {
         return durabilityListener;
     }
