@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -126,7 +127,12 @@ public final class InputBarrier implements ClientInput {
             for (var iterator = activeInputs.iterator(); iterator.hasNext(); ) {
                 Input input = iterator.next();
                 InputProgress progress = input.getProgress();
-                if (progress.updateProgress(input, polledNanos, nowMs < stallEndMs)) {
+                if (progress.updateProgress(
+                        input.getInputState(polledNanos),
+                        idleTimeMs,
+                        input.getMinSendTimeMs(),
+                        nowMs < stallEndMs,
+                        () -> captureAppends(input))) {
                     iterator.remove();
                     continue;
                 }
@@ -150,6 +156,11 @@ public final class InputBarrier implements ClientInput {
                 awaitedTopicMask.set(0);
                 isScanning.set(false);
             }
+        }
+
+        private static BooleanSupplier captureAppends(Input input) {
+            List<QueuedResponse> requests = input.listAppendingRequests();
+            return () -> requests.stream().anyMatch(QueuedResponse::isAppending);
         }
 
         private static long[] createTimes(long timeMs) {

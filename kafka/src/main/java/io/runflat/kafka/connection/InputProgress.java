@@ -1,10 +1,11 @@
 package io.runflat.kafka.connection;
 
 import io.runflat.common.TopicId;
-import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
- * Up to which arrival time one connection's input has been dispatched, as the {@link InputBarrier} last saw it. Times
+ * Up to which arrival time one connection's input has been dispatched, as the {@code InputBarrier} last saw it. Times
  * are monotonic. Owned by the connection's loop.
  */
 public final class InputProgress {
@@ -33,10 +34,10 @@ public final class InputProgress {
     /** Earlier input has reached its partitions, or is skipped. */
     private long appendedTimeMs = Long.MIN_VALUE;
 
-    /** Becomes {@link #appendedTimeMs} once none of these requests is appending. */
+    /** Becomes {@link #appendedTimeMs} once {@link #isAppending} is false. */
     private long nextAppendedTimeMs = Long.MIN_VALUE;
 
-    private List<QueuedResponse> appendingRequests = List.of();
+    private BooleanSupplier isAppending = () -> false;
 
     /** Returns one of 64 bits. Topics that share one wait for each other's connections. */
     static long getTopicBit(TopicId topicId) {
@@ -75,20 +76,28 @@ public final class InputProgress {
         appendedTimeMs = Math.max(appendedTimeMs, timeMs);
     }
 
-    /** Returns whether the connection is idle, and needs no update until it reads again. */
-    boolean updateProgress(InputBarrier.Input input, long polledNanos, boolean skipsBlockedInput) {
-        long polledTimeMs = Math.floorDiv(polledNanos, 1_000_000);
-        State state = input.getInputState(polledNanos);
-        long frameTimeMs = state == State.EMPTY ? polledTimeMs : Math.min(polledTimeMs, input.getMinSendTimeMs());
+    /**
+     * Returns whether the connection is idle, and needs no update until it reads again.
+     *
+     * @param minSendTimeMs no undispatched request has arrived before this time
+     * @param captureAppends returns a test of whether a request that is dispatched by then has yet to reach a partition
+     */
+    boolean updateProgress(
+            State state,
+            long polledTimeMs,
+            long minSendTimeMs,
+            boolean skipsBlockedInput,
+            Supplier<BooleanSupplier> captureAppends) {
+        long frameTimeMs = state == State.EMPTY ? polledTimeMs : Math.min(polledTimeMs, minSendTimeMs);
         dispatchedTimeMs = Math.max(dispatchedTimeMs, frameTimeMs);
         settledTimeMs = Math.max(settledTimeMs, state == State.RUNNABLE ? dispatchedTimeMs : polledTimeMs);
-        if (appendingRequests.stream().anyMatch(QueuedResponse::isAppending)) {
+        if (isAppending.getAsBoolean()) {
             return false;
         }
         appendedTimeMs = Math.max(appendedTimeMs, nextAppendedTimeMs);
         nextAppendedTimeMs = skipsBlockedInput && state != State.MUTED ? settledTimeMs : dispatchedTimeMs;
-        appendingRequests = topicMask == 0 ? List.of() : input.listAppendingRequests();
-        if (!appendingRequests.isEmpty()) {
+        isAppending = topicMask == 0 ? () -> false : captureAppends.get();
+        if (isAppending.getAsBoolean()) {
             return false;
         }
         appendedTimeMs = Math.max(appendedTimeMs, nextAppendedTimeMs);
