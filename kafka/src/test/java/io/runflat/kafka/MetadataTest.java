@@ -239,6 +239,25 @@ class MetadataTest {
         assertThat(broker.adminRequests).isEmpty();
     }
 
+    /** kafka-python cannot decode the default, which stands for operations that were not requested. */
+    @Test
+    void setsTheRequestedOperationsOfTopicsWithAnError() {
+        var request = new MetadataRequestData()
+                .setIncludeTopicAuthorizedOperations(true)
+                .setAllowAutoTopicCreation(false)
+                .setTopics(List.of(
+                        new MetadataRequestTopic().setName("missing"),
+                        new MetadataRequestTopic().setName("in valid"),
+                        new MetadataRequestTopic().setName(null).setTopicId(new Uuid(7, 7))));
+
+        assertThat(client.callApi(request, 13, MetadataResponseData.class).topics())
+                .hasSize(3)
+                .allSatisfy(topic -> {
+                    assertThat(topic.errorCode()).isNotZero();
+                    assertThat(topic.topicAuthorizedOperations()).isNotNegative();
+                });
+    }
+
     private Errors getTopicError(String name, boolean allowCreation) {
         return Errors.forCode(describeTopic(new MetadataRequestTopic().setName(name), allowCreation)
                 .errorCode());

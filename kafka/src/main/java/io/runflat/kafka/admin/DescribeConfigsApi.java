@@ -16,6 +16,7 @@ import io.runflat.metadata.TopicSetting;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** DescribeConfigs for topics, groups, and this broker and its loggers. */
 public final class DescribeConfigsApi implements ApiFamily {
+    private static final int REFERENCE_BYTES = 8;
+
     private final KafkaServerConfig config;
     private final Shards shards;
     private final BrokerLoggers loggers;
@@ -71,6 +74,7 @@ public final class DescribeConfigsApi implements ApiFamily {
     private void describeConfigs(DescribeConfigsRequestData request, RequestContext context) {
         DescribeConfigsResponseData response = new DescribeConfigsResponseData();
         int entryCount = 0;
+        Map<String, DescribeConfigsResourceResult> inheritedEntries = new HashMap<>();
         // A repeated resource is described once, so that a small request cannot multiply a long value.
         Set<Map.Entry<Byte, String>> described = new HashSet<>();
         for (DescribeConfigsResource resource : request.resources()) {
@@ -87,9 +91,14 @@ public final class DescribeConfigsApi implements ApiFamily {
                 entry.setDocumentation(request.includeDocumentation() ? entry.documentation() : null);
             }
             entryCount += result.configs().size();
+            int sharedCount = resource.resourceType() == ConfigResource.Type.TOPIC.id()
+                    ? shareInheritedEntries(result.configs(), inheritedEntries)
+                    : 0;
+            long heapBytes = (result.configs().size() - sharedCount + 1L) * RequestContext.ITEM_HEAP_BYTES
+                    + (long) sharedCount * REFERENCE_BYTES;
             if (entryCount > RequestContext.MAX_INLINE_ITEM_COUNT
                     && !result.configs().isEmpty()
-                    && !context.tryReserveHeap((long) result.configs().size() * RequestContext.ITEM_HEAP_BYTES)) {
+                    && !context.tryReserveHeap(heapBytes)) {
                 ErrorSink errors = (code, message) -> result.setErrorCode(code).setErrorMessage(message);
                 errors.setHeapExhausted();
                 result.setConfigs(List.of());
@@ -97,6 +106,23 @@ public final class DescribeConfigsApi implements ApiFamily {
             response.results().add(result);
         }
         context.sendResponse(response);
+    }
+
+    /** Replaces a topic's inherited entries with the equal ones of an earlier topic. Returns how many it replaced. */
+    private static int shareInheritedEntries(
+            List<DescribeConfigsResourceResult> entries, Map<String, DescribeConfigsResourceResult> inheritedEntries) {
+        int sharedCount = 0;
+        for (int index = 0; index < entries.size(); index++) {
+            DescribeConfigsResourceResult entry = entries.get(index);
+            if (entry.configSource() != ConfigSource.TOPIC_CONFIG.id()) {
+                DescribeConfigsResourceResult earlier = inheritedEntries.putIfAbsent(entry.name(), entry);
+                if (entry.equals(earlier)) {
+                    entries.set(index, earlier);
+                    sharedCount++;
+                }
+            }
+        }
+        return sharedCount;
     }
 
     private DescribeConfigsResult describeResource(DescribeConfigsResource resource, Permissions permissions) {

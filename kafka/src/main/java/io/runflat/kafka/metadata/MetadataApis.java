@@ -210,9 +210,10 @@ public final class MetadataApis implements ApiFamily {
             }
         }
         if (request.includeTopicAuthorizedOperations()) {
-            response.topics().stream()
-                    .filter(topic -> topic.errorCode() == Errors.NONE.code())
-                    .forEach(topic -> topic.setTopicAuthorizedOperations(permissions.getTopicOperations(topic.name())));
+            // Also for topics with an error, since kafka-python cannot decode the default.
+            for (MetadataResponseTopic topic : response.topics()) {
+                topic.setTopicAuthorizedOperations(topic.name() == null ? 0 : permissions.getTopicOperations(topic.name()));
+            }
         }
         if (request.includeClusterAuthorizedOperations()) {
             response.setClusterAuthorizedOperations(context.getPermissions().getClusterOperations());
