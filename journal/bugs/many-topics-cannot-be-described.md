@@ -8,4 +8,4 @@
 
 **Test.** `DescribeConfigsMemoryTest`.
 
-**Cost.** None. A response is still limited to 64 MiB, which by arithmetic is about 50,000 topics in one request.
+**Cost.** None. A response is still limited to 64 MiB, which by arithmetic is nearly 60,000 topics in one request.

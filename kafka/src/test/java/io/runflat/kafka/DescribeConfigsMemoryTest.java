@@ -52,13 +52,15 @@ class DescribeConfigsMemoryTest {
         assertThat(results.getLast().errorMessage()).contains("heap for requests is exhausted");
     }
 
-    private static List<DescribeConfigsResult> describeTopics(long heapBytes, IntFunction<Map<String, String>> settings) {
+    private static List<DescribeConfigsResult> describeTopics(
+            long heapBytes, IntFunction<Map<String, String>> settings) {
         try (TestBroker broker = new TestBroker(SecurityConfig.DISABLED, heapBytes)) {
             var request = new DescribeConfigsRequestData()
                     .setResources(IntStream.range(0, TOPIC_COUNT)
                             .mapToObj(index -> new DescribeConfigsResource()
                                     .setResourceType(ConfigResource.Type.TOPIC.id())
-                                    .setResourceName(broker.createTopic("topic-" + index, 1, settings.apply(index)).name()))
+                                    .setResourceName(broker.createTopic("topic-" + index, 1, settings.apply(index))
+                                            .name()))
                             .toList());
             return broker.connectClient()
                     .callApi(request, 4, DescribeConfigsResponseData.class)

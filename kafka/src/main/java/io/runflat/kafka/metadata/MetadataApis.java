@@ -212,7 +212,8 @@ public final class MetadataApis implements ApiFamily {
         if (request.includeTopicAuthorizedOperations()) {
             // Also for topics with an error, since kafka-python cannot decode the default.
             for (MetadataResponseTopic topic : response.topics()) {
-                topic.setTopicAuthorizedOperations(topic.name() == null ? 0 : permissions.getTopicOperations(topic.name()));
+                topic.setTopicAuthorizedOperations(
+                        topic.name() == null ? 0 : permissions.getTopicOperations(topic.name()));
             }
         }
         if (request.includeClusterAuthorizedOperations()) {
