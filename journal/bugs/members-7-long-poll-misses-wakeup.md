@@ -6,6 +6,6 @@ A tester (a model) found it on real processes. With `fetch.min.bytes=1000000`, s
 
 **Fix.** The first change after each slice signals, whatever the queue holds.
 
-**Test.** `FetchProgressTest.commitDuringAPassWakesTheLongPoll`.
+**Test.** `FetchProgressTest.changeDuringAPassWakesTheLongPoll`.
 
 **Cost.** None measured.

@@ -9,7 +9,7 @@ That also covers a missing object of a tiered topic. A scan now runs only just a
 
 That alone gave 47 of 48 records: with four producers, some transaction usually has its control batch in the lost segment. So a summary now ends with its segment, and the transactions that cross that boundary stay in the index.
 
-**Tests.** `TransactionLogTest.lostRangeInASummaryHidesOnlyTheTransactionsThatItLeavesUndecided` and `TransactionHistoryTest.summaryEndsWithItsSegment`.
+**Tests.** `SummaryScanTest`, `TransactionLogTest.lostRangeInASummaryHidesOnlyTheTransactionsThatItLeavesUndecided` and `TransactionHistoryTest.summaryEndsWithItsSegment`.
 
 **Cost.** A local segment with summarized aborts keeps one summary, and one entry per transaction that crosses its end.
 

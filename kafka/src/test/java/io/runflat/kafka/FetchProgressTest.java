@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PendingRead;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.Shard;
+import io.runflat.storage.ReadStatus;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partition 0 gets a record before each Fetch. The others have a backlog that is not in memory. */
 class FetchProgressTest {
-    private static final int MAX_PARTITION_COUNT = 1_300;
+    private static final int MAX_PARTITION_COUNT = 2_000;
 
     @AutoClose
     private final TestBroker broker = new TestBroker();
@@ -153,25 +155,34 @@ class FetchProgressTest {
         assertThat(listPartitions(response)).isEmpty();
     }
 
-    /** A pass over so many partitions takes several tasks. */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
-    void commitDuringAPassWakesTheLongPoll(int readCount) {
+    /** A pass over so many partitions of one shard takes several tasks. */
+    @Test
+    void changeDuringAPassWakesTheLongPoll() {
         partitionCount = MAX_PARTITION_COUNT;
-        client.sendRequest(createRequest().setMinBytes(200_000).setMaxWaitMs(10_000), 18);
-        assertThat(client.hasResponseWithin(100)).isFalse();
+        FakePartition early = broker.getPartition(topic, 0);
+        Shard shard = broker.getShard(early.getId());
         List<FakePartition> partitions = IntStream.range(0, partitionCount)
                 .mapToObj(index -> broker.getPartition(topic, index))
+                .filter(partition -> broker.getShard(partition.getId()).equals(shard))
                 .toList();
-        FakePartition early = partitions.get(readCount);
-        early.readListener = () -> {
-            early.readListener = () -> {};
-            early.addBatch(createBatch(200_000));
+        for (FakePartition partition : partitions) {
+            partition.addBatch(createBatch(partition.equals(early) ? 200_000 : 1));
+            partition.readStatus = ReadStatus.PENDING;
+        }
+        client.sendRequest(createRequest().setMinBytes(200_000).setMaxWaitMs(10_000), 18);
+        assertThat(client.hasResponseWithin(100)).isFalse();
+        partitions.get(1).readListener = () -> {
+            early.readStatus = ReadStatus.OK;
+            runListeners(early);
         };
 
-        partitions.forEach(partition -> partition.addBatch(createBatch(1)));
+        shard.getLoop().execute(() -> partitions.forEach(FetchProgressTest::runListeners));
 
         assertThat(client.hasResponseWithin(100)).isTrue();
+    }
+
+    private static void runListeners(FakePartition partition) {
+        List.copyOf(partition.listeners).forEach(Runnable::run);
     }
 
     private void addColdPartitions(FakeColdSource coldSource, int count, int batchCount, int valueBytes) {
