@@ -46,6 +46,20 @@ byte number = 1, last_decision, started_count;
 bool has_ended_in_epoch, is_initializing, is_finished;
 hidden byte has_open_transaction, i, j, k, q, pass, row_epoch, last_number, is_open, present, committed_data, open_data, visible, aborted, found;
 hidden short entry;
+#ifdef FENCING
+/* Checks that no batch is appended after the initialization that has fenced it. The coordinator loses no grant. */
+byte fencing_epoch;
+#endif
+#if defined(FENCING) && !defined(NO_GRANT_REGISTRATION)
+#define REGISTER_GRANTS current.participants = current.participants | current.granted
+#else
+#define REGISTER_GRANTS skip
+#endif
+#ifdef OPERATOR_ABORT
+/* One abort of the transaction that is open in partition 0, which follows its control batch last_number. */
+typedef AbortRequest { bool is_sent; byte epoch; byte last_number; byte batches; byte named_number; byte confirmed_number };
+AbortRequest abort_request;
+#endif
 #define current stored[number]
 
 inline scan_log(p) {
@@ -76,6 +90,7 @@ inline append_entry(p, kind, entry_epoch, value) {
 }
 
 inline decide_transaction(result, bumps_epoch) {
+  REGISTER_GRANTS;
   current.outcome = result; current.next_epoch = current.epoch + bumps_epoch;
   stored[number + 1].epoch = current.next_epoch; last_decision = number; number++; has_ended_in_epoch = !bumps_epoch
 }
@@ -176,6 +191,9 @@ inline append_batch(t, p) {
 #else
   :: found && !HAS(present, t) && clients[t].epoch >= row_epoch && (!is_open || row_epoch == clients[t].epoch) ->
 #endif
+#ifdef FENCING
+     assert(clients[t].epoch >= fencing_epoch);
+#endif
      append_entry(p, DATA, clients[t].epoch, t)
   :: else
   fi
@@ -258,10 +276,59 @@ inline acknowledge_addition(t, p) {
 inline complete_initialization(uses_v2) {
   find_undelivered(255);
   if
-  :: !found -> is_initializing = false; j = current.epoch; start_transaction(j, uses_v2)
+  :: !found -> is_initializing = false; j = current.epoch; start_transaction(j, uses_v2);
+#ifdef FENCING
+     fencing_epoch = j
+#endif
   :: else
   fi
 }
+
+#ifdef OPERATOR_ABORT
+inline send_abort() {
+  scan_log(0);
+  if
+  :: is_open -> abort_request.is_sent = true; abort_request.epoch = row_epoch; abort_request.last_number = last_number; abort_request.batches = open_data
+  :: else
+  fi
+}
+
+inline name_ongoing_number() {
+  find_undelivered(BIT(0));
+#ifdef NO_ABORT_DELIVERY_CHECK
+  found = 0;
+#endif
+  abort_request.named_number = (found -> abort_request.named_number : number)
+}
+
+inline confirm_abort() {
+  scan_log(0);
+#ifdef NO_ABORT_CONFIRMATION
+  open_data = abort_request.batches;
+#endif
+  abort_request.confirmed_number = ((open_data & abort_request.batches) != 0 -> abort_request.named_number : abort_request.confirmed_number)
+}
+
+inline abort_named_transaction() {
+  for (j : abort_request.last_number + 1 .. number - 1) {
+    assert(stored[j].epoch != abort_request.epoch || !HAS(stored[j].participants, 0))
+  }
+  decide_transaction(ABORT, 1)
+}
+#define ABORT_APPLIES (abort_request.is_sent && abort_request.epoch == current.epoch && HAS(current.participants, 0))
+#ifdef NO_ABORT_NUMBER
+#define ABORTED_NUMBER_MATCHES (abort_request.confirmed_number != 0)
+#else
+#define ABORTED_NUMBER_MATCHES (abort_request.confirmed_number == number)
+#endif
+#endif
+
+#ifdef NO_CANCELLATION
+/* An EndTxn that has failed is still evaluated, and its connection has registered a participant of a later transaction. */
+#define FAILED_END_STEPS(t) :: d_step { clients[t].phase == ENDED && current.participants != 0 -> clients[t].connection_number = number }
+#else
+#define FAILED_END_STEPS(t)
+#endif
 
 #define MAY_REGISTER(t, p) (HAS(clients[t].sent, p) && clients[t].is_v2 && clients[t].epoch == current.epoch && !has_ended_in_epoch)
 #define BATCH_STEPS(t, p) \
@@ -278,7 +345,7 @@ inline complete_initialization(uses_v2) {
 #else
 #define FOR_PARTITIONS(STEPS, index) STEPS(index, 0) STEPS(index, 1)
 #endif
-#define CLIENT_STEPS(t) FOR_PARTITIONS(BATCH_STEPS, t) \
+#define CLIENT_STEPS(t) FOR_PARTITIONS(BATCH_STEPS, t) FAILED_END_STEPS(t) \
   :: d_step { clients[t].phase == ACTIVE && (clients[t].sent | clients[t].add_sent) != 0 && clients[t].sent == clients[t].acknowledged && clients[t].add_sent == clients[t].add_acknowledged -> clients[t].phase = ENDING; clients[t].requested_outcome = COMMIT; clients[t].add_acknowledged = 0 } \
   :: d_step { clients[t].phase == ACTIVE && (clients[t].sent | clients[t].add_sent) != 0 -> clients[t].phase = ENDING; clients[t].requested_outcome = ABORT; clients[t].add_acknowledged = 0; clients[t].acknowledged = (clients[t].is_v2 -> 0 : clients[t].acknowledged) } \
   :: d_step { clients[t].phase == ENDING && has_ended_in_epoch && current.participants != 0 && clients[t].epoch == current.epoch -> clients[t].connection_number = number } \
@@ -305,8 +372,15 @@ active proctype Cluster() {
   FOR_PARTITIONS(DECISION_STEPS, 1) FOR_PARTITIONS(DECISION_STEPS, 2)
   FOR_PARTITIONS(DECISION_STEPS, 3) FOR_PARTITIONS(DECISION_STEPS, 4)
   FOR_PARTITIONS(LOG_STEPS, 0)
+#ifdef OPERATOR_ABORT
+  :: d_step { !abort_request.is_sent && logs[0].length > 0 && logs[0].high_watermark == logs[0].length -> send_abort() }
+  :: d_step { ABORT_APPLIES -> name_ongoing_number() }
+  :: d_step { abort_request.named_number != 0 -> confirm_abort() }
+  :: d_step { ABORT_APPLIES && ABORTED_NUMBER_MATCHES && number <= MAX_NUMBER -> abort_named_transaction() }
+#endif
   :: d_step { current.participants != 0 && number <= MAX_NUMBER -> decide_transaction(ABORT, 1) }
   :: d_step { !is_initializing && started_count < TRANSACTION_COUNT && number < MAX_NUMBER ->
+       REGISTER_GRANTS;
        if
        :: current.participants != 0 -> decide_transaction(ABORT, 1)
        :: else

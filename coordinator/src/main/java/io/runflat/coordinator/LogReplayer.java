@@ -63,6 +63,10 @@ public final class LogReplayer<C, S extends StateMachine<C>> {
     private long bytesSinceSnapshot;
     private boolean snapshotLost;
     private boolean rangeSkipped;
+
+    /** The high watermark at the last skip. A snapshot from below it has changes that the store lacks. */
+    private long skipHighWatermark;
+
     private long reportedFailureOffset = -1;
 
     LogReplayer(Partition partition, EntryFormat<C> format, Supplier<S> storeFactory) {
@@ -139,6 +143,7 @@ public final class LogReplayer<C, S extends StateMachine<C>> {
         OffsetRange range = Objects.requireNonNull(partition.findLostRange(nextOffset));
         nextOffset = range.endOffset();
         rangeSkipped = true;
+        skipHighWatermark = partition.getHighWatermark();
         return range;
     }
 
@@ -200,6 +205,7 @@ public final class LogReplayer<C, S extends StateMachine<C>> {
     }
 
     private void applyChange(Change<C> change) {
+        store.setAppliedOffset(nextOffset - 1);
         store.applyChange(change.change());
         listeners.forEach(listener -> listener.onChangeApplied(change));
     }
@@ -228,11 +234,12 @@ public final class LogReplayer<C, S extends StateMachine<C>> {
         snapshotBytes = snapshot.sizeBytes;
         bytesSinceSnapshot = 0;
         snapshotLost = false;
-        rangeSkipped = false;
+        rangeSkipped &= !searchingSnapshot && snapshot.offset < skipHighWatermark;
         if (searchingSnapshot) {
             CodeProbes.recordHit("coordinator.snapshot_loaded");
             searchingSnapshot = false;
             store = snapshot.store;
+            store.completeSnapshot(snapshot.offset - 1);
             nextOffset = snapshot.offset;
             listeners.forEach(Listener::onSnapshotLoaded);
         }

@@ -1,6 +1,7 @@
 package io.runflat.groups;
 
 import io.runflat.common.PartitionId;
+import io.runflat.common.ScheduledTask;
 import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.coordinator.CoordinatorError;
 import io.runflat.groups.model.CoordinatorLookup;
@@ -20,7 +21,10 @@ import io.runflat.replication.transaction.TransactionResponse;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -82,7 +86,7 @@ public final class TransactionCoordinators {
             int timeoutMs,
             RequestOrigin origin,
             Consumer<TransactionResult> callback) {
-        submitRequest(
+        submitOperation(
                 transactionalId,
                 (coordinator, reply) -> coordinator.initProducer(transactionalId, producer, timeoutMs, origin, reply),
                 TransactionResult::createFailure,
@@ -95,7 +99,7 @@ public final class TransactionCoordinators {
             List<PartitionId> partitionIds,
             RequestOrigin origin,
             Consumer<CoordinatorError> callback) {
-        submitRequest(
+        submitOperation(
                 transactionalId,
                 (coordinator, reply) ->
                         coordinator.addParticipants(transactionalId, producer, partitionIds, origin, reply),
@@ -129,7 +133,7 @@ public final class TransactionCoordinators {
             boolean raisesEpoch,
             RequestOrigin origin,
             Consumer<TransactionResult> callback) {
-        submitRequest(
+        submitOperation(
                 transactionalId,
                 (coordinator, reply) ->
                         coordinator.endTransaction(transactionalId, producer, isCommit, raisesEpoch, origin, reply),
@@ -208,6 +212,26 @@ public final class TransactionCoordinators {
                         .scheduleMs(LOOKUP_INTERVAL_MS, () -> repeatLookup(transactionalIds, retryCount - 1, callback));
             }
         });
+    }
+
+    /**
+     * Every response ends the operation, also an error for a leadership that is unconfirmed. The client continues after
+     * it, so a later write could fence the retry or decide the next transaction.
+     */
+    private <T> void submitOperation(
+            String transactionalId,
+            BiFunction<TransactionCoordinator, Consumer<T>, ScheduledTask> request,
+            Function<CoordinatorError, T> createFailure,
+            Consumer<T> callback) {
+        AtomicReference<ScheduledTask> operation = new AtomicReference<>(() -> {});
+        submitRequest(
+                transactionalId,
+                (coordinator, reply) -> operation.set(request.apply(coordinator, reply)),
+                createFailure,
+                result -> {
+                    Objects.requireNonNull(operation.get()).cancel();
+                    callback.accept(result);
+                });
     }
 
     private <T> void submitRequest(

@@ -56,7 +56,7 @@ final class FakeReplica extends InMemoryPartition {
 
     @Override
     public boolean isLeadershipConfirmed() {
-        return isLeader() && info.leaderEpoch() == log.getInfo().leaderEpoch();
+        return super.isLeadershipConfirmed() && info.leaderEpoch() == log.getInfo().leaderEpoch();
     }
 
     @Override

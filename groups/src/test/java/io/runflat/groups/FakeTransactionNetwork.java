@@ -6,6 +6,7 @@ import io.runflat.common.ScheduledTask;
 import io.runflat.replication.transaction.TransactionHandler;
 import io.runflat.replication.transaction.TransactionRequest;
 import io.runflat.replication.transaction.TransactionRequest.ApplyDecision;
+import io.runflat.replication.transaction.TransactionRequest.RegisterParticipant;
 import io.runflat.replication.transaction.TransactionResponse;
 import io.runflat.replication.transaction.TransactionRouter;
 import java.util.ArrayList;
@@ -25,6 +26,9 @@ final class FakeTransactionNetwork {
     final Map<PartitionId, List<ApplyDecision>> decisions = new TreeMap<>();
 
     final Set<PartitionId> unavailablePartitions = new HashSet<>();
+
+    /** Requests for a grant still arrive. */
+    boolean losesRegistrations;
 
     private record Broker(EventLoop loop, TransactionHandler handler) {}
 
@@ -97,6 +101,7 @@ final class FakeTransactionNetwork {
             PartitionId target, TransactionRequest request, Consumer<TransactionResponse> callback) {
         boolean isOffsetsTopic = target.topicId().equals(log.getTopic().id());
         if (unavailablePartitions.contains(target)
+ || (losesRegistrations && request instanceof RegisterParticipant registration && !registration.acceptsGrant())
                 || (isOffsetsTopic && !brokers.containsKey(log.getInfo().leader()))) {
             callback.accept(TransactionResponse.RETRY);
         } else if (isOffsetsTopic) {

@@ -87,8 +87,14 @@ final class TestProducer {
 
     Status queryTransaction(int brokerId, ProducerEpoch producer, PartitionId partitionId) {
         return cluster.awaitResult(startRequest(
-                        brokerId, new QueryTransaction(producer.producerId(), producer.epoch(), partitionId, false)))
+                        brokerId, new QueryTransaction(producer.producerId(), producer.epoch(), partitionId, false, null)))
                 .status();
+    }
+
+    TransactionResponse requestAbort(PartitionId partitionId, Long number) {
+        return cluster.awaitResult(startRequest(
+                cluster.log.getInfo().leader(),
+                new QueryTransaction(epoch.producerId(), epoch.epoch(), partitionId, true, number)));
     }
 
     CompletableFuture<TransactionResult> startEnd(boolean isCommit) {

@@ -79,7 +79,6 @@ class TransactionCoordinatorTest {
         cluster.log.suspendCommits();
         var abort = producer.startEnd(false);
         cluster.runForMs(10);
-        assertThat(producer.registerParticipant(ORDERS_0, true).status()).isEqualTo(Status.GRANTED);
         var registration = producer.startRegistration(0, ORDERS_0, false);
         cluster.runForMs(10);
         assertThat(registration).isNotDone();
@@ -89,6 +88,110 @@ class TransactionCoordinatorTest {
         assertThat(cluster.awaitResult(registration).status()).isEqualTo(Status.FENCED);
         assertThat(producer.getState()).isEqualTo(TransactionState.COMPLETE_ABORT);
         assertThat(producer.queryTransaction(0, producer.epoch, ORDERS_0)).isEqualTo(Status.ORPHANED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void initializationInProgressPreventsGrants(boolean timesOut) {
+        TestProducer previous = TestProducer.startProducer(cluster, true);
+        cluster.log.suspendCommits();
+        var _ = new TestProducer(cluster, true).startInit();
+        cluster.runForMs(10);
+        if (timesOut) {
+            cluster.log.completeAppends(PartitionError.REQUEST_TIMED_OUT);
+            cluster.runForMs(10);
+        }
+        var grant = previous.startRegistration(0, ORDERS_0, true);
+        cluster.runForMs(10);
+        cluster.log.resumeCommits();
+
+        assertThat(cluster.awaitResult(grant).status()).isEqualTo(Status.FENCED);
+    }
+
+    @Test
+    void initializationFencesThePartitionOfAnUnregisteredGrant() {
+        TestProducer previous = TestProducer.startProducer(cluster, true);
+        assertThat(previous.registerParticipant(ORDERS_0, true).status()).isEqualTo(Status.GRANTED);
+        cluster.runForMs(10);
+
+        TestProducer.startProducer(cluster, true);
+
+        assertThat(cluster.router.getDecisions(ORDERS_0))
+                .containsExactly(
+                        new ApplyDecision(previous.epoch.producerId(), (short) 0, (short) 1, 1, false, true, 0));
+    }
+
+    @Test
+    void failedInitializationDoesNotFenceItsRetry() {
+        TestProducer previous = TestProducer.startProducer(cluster, true);
+        previous.addPartitions(ORDERS_0);
+        cluster.log.suspendCommits();
+        var _ = previous.startEnd(true);
+        cluster.runForMs(10);
+        TestProducer producer = new TestProducer(cluster, true);
+        var failed = producer.startInit();
+        failHeldRequests();
+        assertThat(failed.getNow(null).error()).isEqualTo(CoordinatorError.NOT_COORDINATOR);
+
+        // The first write is ignored, because the commit precedes it.
+        cluster.log.resumeCommits();
+        cluster.runForMs(100);
+        assertThat(previous.describeTransaction().entries().getFirst().producer().epoch())
+                .as("the epoch after the commit")
+                .isEqualTo((short) 1);
+        assertThat(producer.initProducer()).isEqualTo(NONE);
+        producer.commitTransaction(ORDERS_0);
+    }
+
+    @Test
+    void failedEndDoesNotDecideTheNextTransaction() {
+        TestProducer producer = TestProducer.startProducer(cluster, false);
+        producer.origin = cluster.createOrigin(1);
+        producer.commitTransaction(ORDERS_0);
+        cluster.runForMs(1_000);
+        // The repeated request waits for a confirmation, which follows the writes in progress.
+        cluster.log.suspendCommits();
+        var _ = cluster.startCommit(AUDIT_0, 1);
+        cluster.runForMs(10);
+        var failed = producer.startEnd(true);
+        failHeldRequests();
+        assertThat(failed.getNow(null).error()).isEqualTo(CoordinatorError.NOT_COORDINATOR);
+
+        cluster.log.replicas.getFirst().followersRespond = false;
+        cluster.log.resumeCommits();
+        producer.addPartitions(ORDERS_0);
+        cluster.log.replicas.getFirst().followersRespond = true;
+        cluster.runForMs(100);
+
+        assertThat(producer.getState()).isEqualTo(TransactionState.ONGOING);
+    }
+
+    @Test
+    void abortOfAParticipantEndsOnlyTheTransactionThatItNames() {
+        TestProducer producer = TestProducer.startProducer(cluster, false);
+        cluster.router.unavailablePartitions.add(ORDERS_0);
+        producer.commitTransaction(ORDERS_0);
+        var addition = producer.startAddition(ORDERS_0);
+        cluster.runForMs(10);
+        assertThat(producer.requestAbort(ORDERS_0, 0L)).isEqualTo(new TransactionResponse(Status.PENDING));
+        assertThat(producer.requestAbort(ORDERS_0, null))
+                .as("a request of release 0.4.0")
+                .isEqualTo(new TransactionResponse(Status.PENDING));
+
+        cluster.router.unavailablePartitions.clear();
+        assertThat(cluster.awaitResult(addition)).isEqualTo(NONE);
+        assertThat(producer.requestAbort(ORDERS_0, 1L)).isEqualTo(new TransactionResponse(Status.PENDING, 2));
+        assertThat(producer.getState()).isEqualTo(TransactionState.ONGOING);
+
+        producer.requestAbort(ORDERS_0, 2L);
+        assertThat(producer.endTransaction(true)).isEqualTo(CoordinatorError.PRODUCER_FENCED);
+    }
+
+    private void failHeldRequests() {
+        cluster.runForMs(10);
+        cluster.log.replicas.getFirst().leadershipConfirmed = false;
+        cluster.runForMs(200);
+        cluster.log.replicas.getFirst().leadershipConfirmed = true;
     }
 
     @Test

@@ -105,12 +105,13 @@ class TransactionalOffsetsTest {
     @Test
     void offsetsOfAnAbortedRegistrationAreNeitherAcknowledgedNorKept() {
         TestProducer producer = TestProducer.startProducer(cluster, true);
-        cluster.log.suspendCommits();
-        var _ = producer.startEnd(false);
-        cluster.runForMs(10);
+        cluster.router.losesRegistrations = true;
         var commit = producer.startOffsetCommit(GroupCluster.createCommit(MemberIdentity.NONE, -1, ORDERS_0, 5));
         cluster.runForMs(10);
-        cluster.log.resumeCommits();
+        // The next coordinator does not know of the grant.
+        cluster.moveCoordinator(1);
+        assertThat(producer.endTransaction(false)).isEqualTo(NONE);
+        cluster.router.losesRegistrations = false;
         assertThat(cluster.awaitResult(commit).error()).isEqualTo(CoordinatorError.PRODUCER_FENCED);
         assertThat(cluster.awaitResult(startStableFetch(ORDERS_0)).unstablePartitions())
                 .containsExactly(ORDERS_0);

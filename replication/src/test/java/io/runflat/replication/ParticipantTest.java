@@ -362,6 +362,25 @@ class ParticipantTest {
         assertThat(result.error).isEqualTo(PartitionError.INVALID_PRODUCER_EPOCH);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void abortNamesTheOngoingNumberOnlyWhileTheTransactionIsOpen(boolean hasEnded) {
+        client = V1_CLIENT;
+        openTransaction(0, 1);
+        cluster.getBroker(1).execute(() -> getLeader().requestAbort(PRODUCER_ID));
+        waitForMessages();
+        if (hasEnded) {
+            sendDecision(0, 0, 1, true);
+        }
+
+        respond(QUERY, Status.PENDING, hasEnded ? 2 : 1);
+        cluster.scheduler.runForMs(500);
+
+        assertThat(heldRequests)
+                .extracting(held -> ((QueryTransaction) held.request()).abortedNumber())
+                .isEqualTo(hasEnded ? List.of() : List.of(1L));
+    }
+
     @Test
     void registrationIsRepeatedAtOnceForANewCoordinator() {
         AppendResult result = sendBatch(0, 0);

@@ -16,6 +16,7 @@ import io.runflat.groups.log.LogEntry.OffsetDeletion;
 import io.runflat.groups.log.LogEntry.OffsetsDecided;
 import io.runflat.groups.log.LogEntry.OffsetsOrphaned;
 import io.runflat.groups.log.LogEntry.PendingOffsets;
+import io.runflat.groups.log.LogEntry.ProducersInvalidated;
 import io.runflat.groups.log.LogEntry.RetentionRestart;
 import io.runflat.groups.log.LogEntry.StaticMemberBinding;
 import io.runflat.groups.log.LogEntry.StoredOffset;
@@ -76,9 +77,20 @@ public final class GroupStore implements StateMachine<GroupChange> {
     }
 
     @Override
+    public void setAppliedOffset(long offset) {
+        transactions.setAppliedOffset(offset);
+    }
+
+    @Override
+    public void completeSnapshot(long offset) {
+        transactions.completeSnapshot(offset);
+    }
+
+    @Override
     public void applyChange(GroupChange change) {
         switch (change) {
             case TransactionUpdate update -> transactions.applyUpdate(update);
+            case ProducersInvalidated invalidated -> transactions.invalidateProducers(invalidated.leaderEpoch());
             case PendingOffsets pending -> pendingOffsets.addOffsets(pending);
             case OffsetsDecided decision ->
                 pendingOffsets.applyDecision(
@@ -156,7 +168,7 @@ public final class GroupStore implements StateMachine<GroupChange> {
                     .forEach(offsets -> changes.add(new OffsetCommit(group.getId(), offsets)));
         }
         changes.addAll(pendingOffsets.exportChanges());
-        changes.addAll(transactions.exportUpdates());
+        changes.addAll(transactions.exportChanges());
         return changes;
     }
 }

@@ -123,13 +123,38 @@ public sealed interface LogEntry {
      *
      * @param number {@link #NO_NUMBER} for an ID that does not exist
      * @param timeMs a write time of the {@link ClusterTime}
+     * @param base null in a snapshot, and before release 0.5.0
      */
     @WireTag(8)
     record TransactionUpdate(
-            String transactionalId, long producerId, long number, long timeMs, TransactionChange change)
+            String transactionalId, long producerId, long number, long timeMs, TransactionChange change, @Nullable BaseState base)
             implements GroupChange {
         public static final long NO_NUMBER = 0;
     }
+
+    /**
+     * The state from which the writer derived a {@link TransactionUpdate}. A replay that has skipped a lost range
+     * continues from it. See the accessors of {@link StoredProducer}.
+     *
+     * @param offset that of the last change that the writer had applied
+     * @param firstUndeliveredNumber all participants have the decisions with lower numbers
+     * @param participants empty unless the update ends their transaction
+     */
+    record BaseState(
+            long offset,
+            short epoch,
+            int originLeaderEpoch,
+            int timeoutMs,
+            boolean hasEndedInEpoch,
+            long firstUndeliveredNumber,
+            List<PartitionId> participants) {}
+
+    /**
+     * The coordinator of {@code leaderEpoch} has skipped changes, so it and its successors retire the producer IDs of
+     * earlier leader epochs. Since cluster version 5.
+     */
+    @WireTag(13)
+    record ProducersInvalidated(int leaderEpoch) implements GroupChange {}
 
     /** Offsets that take effect if {@code transaction} commits. Ignored after its decision. */
     @WireTag(9)

@@ -1,6 +1,7 @@
 package io.runflat.groups.log;
 
 import io.runflat.common.PartitionId;
+import io.runflat.groups.log.LogEntry.BaseState;
 import io.runflat.groups.log.LogEntry.TransactionUpdate;
 import io.runflat.groups.log.TransactionChange.AllocatedId;
 import io.runflat.groups.log.TransactionChange.Decision;
@@ -29,6 +30,12 @@ public final class StoredProducer {
     public static final int PARTICIPANT_BYTES = 128;
 
     private static final int PRODUCER_BYTES = 400;
+
+    /** Keeps a decision far below the size limit of an entry. */
+    private static final int MAX_BASE_PARTICIPANT_COUNT = 10_000;
+
+    /** The log offset at which the producer ID or the number last changed. Replicas may differ in it. */
+    long changeOffset;
 
     private final String transactionalId;
     private final SortedSet<PartitionId> participants = new TreeSet<>();
@@ -68,6 +75,40 @@ public final class StoredProducer {
         snapshot.decisions().forEach(this::addDecision);
         lastDecision = snapshot.lastDecision();
         previousEpoch = snapshot.previousEpoch();
+    }
+
+    /**
+     * Returns the state that the writer of {@code update} had, with what {@code stored} can add to it. That is
+     * {@code stored} itself unless one of the two replicas has skipped changes.
+     */
+    static @Nullable StoredProducer adoptBase(@Nullable StoredProducer stored, TransactionUpdate update, BaseState base) {
+        if (update.number() == TransactionUpdate.NO_NUMBER) {
+            return null;
+        }
+        ProducerEpoch epoch = new ProducerEpoch(update.producerId(), base.epoch());
+        StoredProducer result = stored;
+        if (result == null || result.number != update.number() || !result.current.equals(epoch)) {
+            // The outcome of a transaction that was ongoing before the skipped range is unknown, and so is the last one.
+            result = new StoredProducer(
+                    update,
+                    new ProducerSnapshot(
+                            base.epoch(),
+                            base.originLeaderEpoch(),
+                            base.timeoutMs(),
+                            /* initRequestId= */ 0,
+                            /* startWallClockMs= */ -1,
+                            List.of(),
+                            stored == null ? List.of() : stored.decisions,
+                            base.hasEndedInEpoch() ? new LastDecision(epoch, Outcome.FORCED_ABORT) : null,
+                            null));
+        }
+        result.participants.addAll(base.participants());
+        // A participant may have forgotten the number of a delivered decision, and would end a later transaction with it.
+        if (result.decisions.removeIf(
+                decision -> decision.number() < base.firstUndeliveredNumber() || decision.number() >= update.number())) {
+            result.removeDeliveries(Map.of());
+        }
+        return result;
     }
 
     public static long estimateNewProducer(String transactionalId) {
@@ -235,6 +276,17 @@ public final class StoredProducer {
         updateTimeMs = timeMs;
     }
 
+    BaseState exportBase(long offset, boolean endsTransaction) {
+        return new BaseState(
+                offset,
+                current.epoch(),
+                originLeaderEpoch,
+                timeoutMs,
+                hasEndedInEpoch(),
+                decisions.isEmpty() ? number : decisions.getFirst().number(),
+                endsTransaction && participants.size() <= MAX_BASE_PARTICIPANT_COUNT ? List.copyOf(participants) : List.of());
+    }
+
     TransactionUpdate exportUpdate() {
         return new TransactionUpdate(
                 transactionalId,
@@ -250,7 +302,8 @@ public final class StoredProducer {
                         List.copyOf(participants),
                         List.copyOf(decisions),
                         lastDecision,
-                        previousEpoch));
+                        previousEpoch),
+ /* base= */ null);
     }
 
     private void addDecision(Decision decision) {

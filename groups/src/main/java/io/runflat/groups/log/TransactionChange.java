@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A change of one transactional ID. These types and those of their components are the stored format. */
 public sealed interface TransactionChange {
+    /** Returns whether the change ends the current transaction, even one without participants. */
+    default boolean endsTransaction() {
+        return this instanceof ProducerInitialized || this instanceof TransactionDecided || this instanceof ProducerRetired;
+    }
+
     /**
      * Aborts the ongoing transaction under one higher epoch, and then raises the epoch. Creates an unknown ID.
      *

@@ -13,6 +13,7 @@ import io.runflat.groups.log.TransactionChange.TransactionDecided;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +26,14 @@ import org.slf4j.LoggerFactory;
  */
 final class LiveProducer {
     private static final Logger LOG = LoggerFactory.getLogger(LiveProducer.class);
-    private static final long RETRY_DELAY_MS = 20;
+    static final long RETRY_DELAY_MS = 20;
 
     private final TransactionContext context;
     private final String transactionalId;
     private final int retirementEpoch;
     private final Runnable onIdle;
     private final ProducerActivity activity;
+    private final Grants grants = new Grants();
     private final Set<Request<?>> requests = new LinkedHashSet<>();
     private @Nullable ScheduledTask timeoutTask;
     private long timeoutNumber;
@@ -59,10 +61,20 @@ final class LiveProducer {
         return activity.delivery;
     }
 
-    /** {@code callback} never runs inline. */
-    <T> void submitOperation(Operation<T> operation, long timeoutMs, Consumer<T> callback) {
-        requests.add(new Request<>(operation, timeoutMs, callback));
+    boolean hasRequests() {
+        return !requests.isEmpty();
+    }
+
+    /** {@code callback} never runs inline, and not after the result is cancelled. */
+    <T> ScheduledTask submitOperation(Operation<T> operation, long timeoutMs, Consumer<T> callback) {
+        Request<T> request = new Request<>(operation, timeoutMs, callback);
+        requests.add(request);
         scheduleEvaluation();
+        return () -> {
+            if (request.removeRequest()) {
+                scheduleEvaluation();
+            }
+        };
     }
 
     /** The requests that arrive in one cycle of the loop are evaluated together. */
@@ -102,7 +114,7 @@ final class LiveProducer {
             checkTimeout(stored);
         }
         evaluateRequests(stored);
-        if (requests.isEmpty() && (stored == null || stored.isIdle())) {
+        if (requests.isEmpty() && (stored == null || (stored.isIdle() && grants.isIdle(stored)))) {
             close();
             onIdle.run();
         }
@@ -119,13 +131,26 @@ final class LiveProducer {
             }
         }
         if (!additions.isEmpty()) {
-            context.writeChange(
-                    transactionalId,
+            writeAddition(
                     stored,
-                    new ParticipantsAdded(
-                            List.copyOf(additions), context.getLoop().getClock().getWallClockMs()),
+                    List.copyOf(additions),
                     error -> addingRequests.forEach(request -> request.resumeRequest(error)));
         }
+    }
+
+    private void writeAddition(
+            @Nullable StoredProducer stored, List<PartitionId> participants, Consumer<CoordinatorError> callback) {
+        long wallClockMs = context.getLoop().getClock().getWallClockMs();
+        context.writeChange(transactionalId, stored, new ParticipantsAdded(participants, wallClockMs), callback);
+    }
+
+    private void writeChange(
+            @Nullable StoredProducer stored, TransactionChange change, Consumer<CoordinatorError> callback) {
+        List<PartitionId> granted = stored != null && change.endsTransaction() ? grants.startEnd(stored) : List.of();
+        if (!granted.isEmpty()) {
+            writeAddition(stored, granted, _ -> {});
+        }
+        context.writeChange(transactionalId, stored, change, callback);
     }
 
     private void checkTimeout(StoredProducer stored) {
@@ -166,8 +191,7 @@ final class LiveProducer {
 
     private void writeAbort(StoredProducer stored, TransactionChange change) {
         isAborting = true;
-        context.writeChange(
-                transactionalId,
+        writeChange(
                 stored,
                 change,
                 error -> context.getLoop().scheduleMs(error == CoordinatorError.NONE ? 0 : RETRY_DELAY_MS, () -> {
@@ -213,11 +237,18 @@ final class LiveProducer {
                 }
                 case Operation.Write<T>(TransactionChange change) -> {
                     isBusy = true;
-                    context.writeChange(transactionalId, stored, change, this::resumeRequest);
+                    writeChange(stored, change, this::resumeRequest);
                 }
                 case Operation.Add<T>(List<PartitionId> participants) -> {
                     isBusy = true;
                     return participants;
+                }
+                case Operation.Grant<T>(PartitionId participant, T result) -> {
+                    if (!grants.tryGrant(Objects.requireNonNull(stored), participant)) {
+                        isBusy = true;
+                        return List.of(participant);
+                    }
+                    completeRequest(result);
                 }
                 case Operation.AwaitDelivery<T> _ -> {}
             }
@@ -240,10 +271,15 @@ final class LiveProducer {
         }
 
         private void completeRequest(T result) {
-            if (requests.remove(this)) {
-                timeout.cancel();
+            if (removeRequest()) {
                 callback.accept(result);
             }
+        }
+
+        /** Returns false if the request has already ended. */
+        boolean removeRequest() {
+            timeout.cancel();
+            return requests.remove(this);
         }
     }
 }

@@ -89,7 +89,7 @@ public final class OffsetParticipant {
         return context.repeatRequest(
                 new PartitionId(
                         participant.topicId(), TransactionalProducerIds.getCoordinatorIndex(producer.producerId())),
-                new QueryTransaction(producer.producerId(), producer.epoch(), participant, /* abortsOngoing= */ false),
+                new QueryTransaction(producer.producerId(), producer.epoch(), participant, /* abortsOngoing= */ false, /* abortedNumber= */ null),
                 response -> {
                     queries.remove(transaction);
                     if (response.status() == Status.ORPHANED

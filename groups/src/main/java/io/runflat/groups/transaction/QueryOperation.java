@@ -29,7 +29,12 @@ final class QueryOperation implements Operation<TransactionResponse> {
         ProducerEpoch producer = new ProducerEpoch(request.producerId(), request.producerEpoch());
         boolean isCurrent = producer.equals(stored.getCurrentEpoch());
         if (isCurrent && stored.getParticipants().contains(request.participant())) {
-            if (request.abortsOngoing()) {
+            // With an undelivered decision, the participant's open transaction is an earlier one.
+            if (request.abortsOngoing() && !activity.delivery.hasUndelivered(request.participant())) {
+                Long abortedNumber = request.abortedNumber();
+                if (abortedNumber != null && abortedNumber != stored.getNumber()) {
+                    return new RespondUnconfirmed<>(new TransactionResponse(Status.PENDING, stored.getNumber()));
+                }
                 CodeProbes.recordHit("groups.transaction_aborted");
                 return new Write<>(new TransactionDecided(Outcome.FORCED_ABORT, activity.context.allocateProducerId()));
             }

@@ -30,7 +30,7 @@ record RegisterOperation(RegisterParticipant request) implements Operation<Trans
             return new AwaitDelivery<>();
         }
         return request.acceptsGrant()
-                ? new RespondUnconfirmed<>(new TransactionResponse(Status.GRANTED, stored.getNumber()))
+                ? new Grant<>(request.participant(), new TransactionResponse(Status.GRANTED, stored.getNumber()))
                 : new Add<>(List.of(request.participant()));
     }
 

@@ -17,7 +17,6 @@ import io.runflat.groups.log.TransactionChange.ProducerRetired;
 import io.runflat.groups.log.TransactionChange.TransactionDecided;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupMemory;
-import io.runflat.groups.model.ProducerEpoch;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;
 import io.runflat.replication.transaction.TransactionRequest;
@@ -71,12 +70,7 @@ public record TransactionContext(
             @Nullable StoredProducer stored,
             TransactionChange change,
             Consumer<CoordinatorError> callback) {
-        TransactionUpdate update = new TransactionUpdate(
-                transactionalId,
-                (stored == null ? ProducerEpoch.NONE : stored.getCurrentEpoch()).producerId(),
-                stored == null ? TransactionUpdate.NO_NUMBER : stored.getNumber(),
-                clock.estimateWriteTimeMs(),
-                change);
+        TransactionUpdate update = getStore().getTransactions().createUpdate(transactionalId, stored, clock.estimateWriteTimeMs(), change);
         if (stored != null
                 && stored.isOngoing()
                 && (change instanceof TransactionDecided || change instanceof ProducerRetired)) {

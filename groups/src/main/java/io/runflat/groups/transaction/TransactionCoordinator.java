@@ -3,8 +3,10 @@ package io.runflat.groups.transaction;
 import io.runflat.common.ClusterTime;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
+import io.runflat.common.ScheduledTask;
 import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.coordinator.CoordinatorError;
+import io.runflat.groups.log.LogEntry.ProducersInvalidated;
 import io.runflat.groups.log.StoredProducer;
 import io.runflat.groups.log.TransactionChange.ExpirationRestarted;
 import io.runflat.groups.log.TransactionChange.LastDecision;
@@ -16,6 +18,7 @@ import io.runflat.groups.model.TransactionConfig;
 import io.runflat.groups.model.TransactionListing;
 import io.runflat.groups.model.TransactionResult;
 import io.runflat.groups.model.TransactionState;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.transaction.TransactionHandler;
 import io.runflat.replication.transaction.TransactionRequest.QueryTransaction;
@@ -32,6 +35,8 @@ import java.util.function.IntPredicate;
 /**
  * Coordinates the transactional IDs of one offsets topic partition during one leader epoch. Owned by the shard's event
  * loop. Every method requires a replayer that is caught up, and no callback runs inline.
+ *
+ * <p>A client's request returns a task. Once that is cancelled, the request starts no further write.
  */
 public final class TransactionCoordinator {
     /** Replaces a longer {@code transactional.id.expiration.ms} while half of the memory is used. */
@@ -44,13 +49,19 @@ public final class TransactionCoordinator {
     private final TransactionStarts starts;
     private final int retirementEpoch;
     private final Map<String, LiveProducer> liveProducers = new LinkedHashMap<>();
+    private boolean isClosed;
 
     public TransactionCoordinator(TransactionContext context, TransactionStarts starts) {
         this.context = context;
         this.starts = starts;
         PartitionInfo info = context.partition().getInfo();
-        this.retirementEpoch =
-                context.runtime().getReplayer().hasLostChanges() ? info.leaderEpoch() : info.forcedElectionEpoch();
+        boolean hasLostChanges = context.runtime().getReplayer().hasLostChanges();
+        this.retirementEpoch = hasLostChanges
+                ? info.leaderEpoch()
+                : Math.max(info.forcedElectionEpoch(), getStore().getInvalidationEpoch());
+        if (hasLostChanges && context.shard().getImage().clusterVersion() >= ClusterVersion.INVALIDATED_PRODUCERS) {
+            writeInvalidation();
+        }
         for (StoredProducer stored : getStore().getProducers()) {
             if (!stored.isIdle() || stored.getOriginLeaderEpoch() < retirementEpoch) {
                 getLiveProducer(stored.getTransactionalId()).scheduleEvaluation();
@@ -61,13 +72,13 @@ public final class TransactionCoordinator {
     }
 
     /** @param producer {@link ProducerEpoch#NONE} for a new instance, which fences the earlier ones */
-    public void initProducer(
+    public ScheduledTask initProducer(
             String transactionalId,
             ProducerEpoch producer,
             int timeoutMs,
             RequestOrigin origin,
             Consumer<TransactionResult> callback) {
-        submitClientRequest(
+        return submitClientRequest(
                 transactionalId,
                 new InitOperation(
                         transactionalId,
@@ -78,23 +89,23 @@ public final class TransactionCoordinator {
                 callback);
     }
 
-    public void addParticipants(
+    public ScheduledTask addParticipants(
             String transactionalId,
             ProducerEpoch producer,
             List<PartitionId> participants,
             RequestOrigin origin,
             Consumer<CoordinatorError> callback) {
-        submitClientRequest(transactionalId, new AddOperation(producer, participants, origin), callback);
+        return submitClientRequest(transactionalId, new AddOperation(producer, participants, origin), callback);
     }
 
-    public void endTransaction(
+    public ScheduledTask endTransaction(
             String transactionalId,
             ProducerEpoch producer,
             boolean isCommit,
             boolean raisesEpoch,
             RequestOrigin origin,
             Consumer<TransactionResult> callback) {
-        submitClientRequest(transactionalId, new EndOperation(producer, isCommit, raisesEpoch, origin), callback);
+        return submitClientRequest(transactionalId, new EndOperation(producer, isCommit, raisesEpoch, origin), callback);
     }
 
     public void registerParticipant(RegisterParticipant request, Consumer<TransactionResponse> callback) {
@@ -137,7 +148,8 @@ public final class TransactionCoordinator {
                 ? Math.min(EVICTION_AGE_MS, config.idExpirationMs())
                 : config.idExpirationMs();
         for (StoredProducer stored : getStore().getProducers()) {
-            if (!stored.isIdle() || liveProducers.containsKey(stored.getTransactionalId())) {
+            LiveProducer live = liveProducers.get(stored.getTransactionalId());
+            if (!stored.isIdle() || (live != null && live.hasRequests())) {
                 continue;
             }
             // After a failed write, the next check finds the same ID.
@@ -151,17 +163,31 @@ public final class TransactionCoordinator {
     }
 
     public void close() {
+        isClosed = true;
         starts.setUpdateListener(_ -> {});
         liveProducers.values().forEach(LiveProducer::close);
         liveProducers.clear();
+    }
+
+    /** A successor may have applied the skipped range, or may load a snapshot from before the retirements. */
+    private void writeInvalidation() {
+        context.runtime().getWriter().writeChange(new ProducersInvalidated(retirementEpoch), error -> {
+            if (error != CoordinatorError.NONE) {
+                context.getLoop().scheduleMs(LiveProducer.RETRY_DELAY_MS, () -> {
+                    if (!isClosed) {
+                        writeInvalidation();
+                    }
+                });
+            }
+        });
     }
 
     private TransactionStore getStore() {
         return context.getStore().getTransactions();
     }
 
-    private <T> void submitClientRequest(String transactionalId, Operation<T> operation, Consumer<T> callback) {
-        getLiveProducer(transactionalId)
+    private <T> ScheduledTask submitClientRequest(String transactionalId, Operation<T> operation, Consumer<T> callback) {
+        return getLiveProducer(transactionalId)
                 .submitOperation(operation, context.config().commitTimeoutMs(), callback);
     }
 

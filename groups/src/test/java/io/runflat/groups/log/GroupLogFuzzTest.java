@@ -58,7 +58,8 @@ class GroupLogFuzzTest extends FuzzTest {
     }
 
     private static LogEntry.GroupChange createUpdate(long number, TransactionChange change) {
-        return new LogEntry.TransactionUpdate("payments", 7, number, 0, change);
+        return new LogEntry.TransactionUpdate(
+                "payments", 7, number, 0, change, new LogEntry.BaseState(-2, (short) 0, 0, 1, false, 1, List.of()));
     }
 
     private static FuzzMessage encodeRecord(LogEntry entry) {

@@ -15,6 +15,7 @@ import io.runflat.replication.leader.Leader;
 import io.runflat.replication.leader.PendingAppend;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
+import io.runflat.replication.state.Ticker;
 import io.runflat.replication.transaction.TransactionRequest.ApplyDecision;
 import io.runflat.replication.transaction.TransactionRequest.QueryTransaction;
 import io.runflat.replication.transaction.TransactionResponse.Status;
@@ -161,12 +162,44 @@ public final class Participant {
         if (coordinator == null || queries.containsKey(key)) {
             return;
         }
-        QueryTransaction query = new QueryTransaction(open.producerId(), open.epoch(), replica.getId(), abortsOngoing);
+        repeatQuery(coordinator, open, key, QueryTransaction.UNKNOWN_NUMBER);
+    }
+
+    private void repeatQuery(PartitionId coordinator, TransactionalProducer open, QueryKey key, long abortedNumber) {
+        QueryTransaction query =
+                new QueryTransaction(open.producerId(), open.epoch(), replica.getId(), key.abortsOngoing(), abortedNumber);
         queries.put(key, channel.repeatRequest(coordinator, query, response -> {
             if (response.status() == Status.ORPHANED) {
                 abortOrphan(open);
+            } else if (response.status() == Status.PENDING && response.number() > abortedNumber) {
+                confirmAbort(coordinator, open, key, response.number(), shard.getLoop().getClock().getMonotonicNanos());
             }
         }));
+    }
+
+    /**
+     * Without KIP-890, only its number identifies a transaction. The coordinator has named {@code number} after it
+     * delivered all earlier decisions, so a transaction that is still open after {@code responseNanos} has that number.
+     */
+    private void confirmAbort(
+            PartitionId coordinator, TransactionalProducer open, QueryKey key, long number, long responseNanos) {
+        if (!isStillOpen(open)) {
+            return;
+        }
+        if (leader.confirmAfter(responseNanos)) {
+            repeatQuery(coordinator, open, key, number);
+        } else {
+            queries.put(
+                    key,
+                    shard.getLoop()
+                            .scheduleMs(
+                                    Ticker.INTERVAL_MS, () -> confirmAbort(coordinator, open, key, number, responseNanos)));
+        }
+    }
+
+    private boolean isStillOpen(TransactionalProducer queried) {
+        TransactionalProducer producer = findProducer(queried.producerId());
+        return producer != null && producer.firstOffset() == queried.firstOffset();
     }
 
     /** The decision may have been delivered since the query, and the producer's next transaction may be open. */

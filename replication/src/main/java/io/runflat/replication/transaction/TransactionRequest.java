@@ -2,6 +2,7 @@ package io.runflat.replication.transaction;
 
 import io.runflat.common.PartitionId;
 import io.runflat.common.WireTag;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request between a transaction's coordinator and a participant. A participant is a partition; that of a group is its
@@ -40,10 +41,14 @@ public sealed interface TransactionRequest {
      *
      * @param abortsOngoing whether an operator has asked to abort the transaction. If it is ongoing, the coordinator
      *     first aborts it as it does after a timeout
+     * @param abortedNumber limits that abort to the transaction with this number. If another one is ongoing and the
+     *     participant lacks no decision, {@code PENDING} has that one's number. Null before release 0.5.0
      */
     @WireTag(1)
-    record QueryTransaction(long producerId, short producerEpoch, PartitionId participant, boolean abortsOngoing)
-            implements TransactionRequest {}
+    record QueryTransaction(long producerId, short producerEpoch, PartitionId participant, boolean abortsOngoing, @Nullable Long abortedNumber)
+            implements TransactionRequest {
+        public static final long UNKNOWN_NUMBER = 0;
+    }
 
     /**
      * Ends a transaction at a participant, which responds {@code APPLIED} once that is committed.

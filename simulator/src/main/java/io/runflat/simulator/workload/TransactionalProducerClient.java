@@ -70,6 +70,9 @@ final class TransactionalProducerClient {
     /** The earlier successful initializations of this ID, which cannot fence this instance. */
     private final int predecessorCount;
 
+    /** Those of this instance's first initialization. A request that has got an error cannot fence its retry. */
+    private int failedInitializationCount;
+
     private Step step = Step.INITIALIZE;
     private long producerId = RecordBatches.NO_PRODUCER_ID;
     private short epoch = -1;
@@ -338,6 +341,7 @@ final class TransactionalProducerClient {
                 onSuccess.accept(response);
                 continueTransaction();
             } else {
+                failedInitializationCount += producerId == RecordBatches.NO_PRODUCER_ID ? 1 : 0;
                 retryTimeMs = workload.scheduler.getNowMs() + client.getPolicy().getRetryBackoffMs();
             }
         });
@@ -347,7 +351,7 @@ final class TransactionalProducerClient {
     private void checkFencing(Errors error) {
         CodeProbes.recordHit("client.transaction_" + error.name().toLowerCase(Locale.ROOT));
         checkPromise(
-                initializations.requestCount > predecessorCount + 1 || mayHaveTimedOut(),
+                initializations.requestCount - failedInitializationCount > predecessorCount + 1 || mayHaveTimedOut(),
                 "Transactions: %s got %s without a successor or a timeout",
                 this,
                 error);
