@@ -262,6 +262,30 @@ class TransactionLogTest {
                 .containsExactly(offset);
     }
 
+    @Test
+    void forcedElectionReopensATransactionWhoseCommitIsUnreadable() throws IOException {
+        long offset = appendRecord(NEW_VALUE);
+        cluster.waitForCatchUp(3);
+        third.crash();
+        cluster.commitIsr(1, 2);
+        long controlOffset = endTransaction(true);
+        commitFillers(1_500);
+        first.crash();
+        RepairTest.corruptSegment(second, 200);
+        cluster.waitUntil(() -> second.getLog().getDamage().findCorruptRange(0) != null);
+        assertThat(second.getLog().getDamage().findCorruptRange(0).containsOffset(controlOffset))
+                .isTrue();
+
+        third.start();
+        cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
+        cluster.electLeader(3, List.of(3));
+        cluster.waitUntil(() -> second.getLog().getEndEpoch() == cluster.leaderEpoch);
+
+        assertThat(second.getLog().getTransactionHistory().listOpenTransactions())
+                .extracting(TransactionalProducer::firstOffset)
+                .containsExactly(offset);
+    }
+
     private AbortLookup lookUpAborts(long offset) {
         return first.getPartition().lookUpAborts(offset, ReadRequester.INTERNAL);
     }

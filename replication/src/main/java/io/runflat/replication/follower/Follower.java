@@ -22,6 +22,7 @@ import io.runflat.storage.OpenTransaction;
 import io.runflat.storage.PartitionLog;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +55,9 @@ public final class Follower implements LogComparison.Listener {
 
     /** Below this offset, the records match the leader's even if their markers have no ID. */
     private long comparedOffset;
+
+    /** From the last outline, which precedes every rollback. */
+    private List<OpenTransaction> leaderTransactions = List.of();
 
     private int subscribedEpoch;
     private long subscribeTimeMs;
@@ -229,6 +233,7 @@ public final class Follower implements LogComparison.Listener {
         if (!replica.hasMissedForcedElection() && replica.isAdmitted()) {
             return;
         }
+        leaderTransactions = leaderLog.unstableTransactions();
         EpochMarker conflict = log.findConflictingEpochMarker(leaderLog.markers());
         if (conflict != null) {
             LOG.warn("Two metadata histories have assigned leader epoch {} of {}", conflict.epoch(), replica);
@@ -426,8 +431,7 @@ public final class Follower implements LogComparison.Listener {
         }
         quarantineCopy =
                 new QuarantineCopy(shard.getLoop(), replica.getDirectory(), log, offset, this::isStopped, isCopied -> {
-                    List<OpenTransaction> reopened =
-                            Objects.requireNonNull(quarantineCopy).listSplitTransactions();
+                    List<OpenTransaction> reopened = listReopenedTransactions(offset);
                     quarantineCopy = null;
                     // Otherwise compaction or retention has changed the prefix, and the next attempt starts lower.
                     if (isCopied && Objects.equals(findRollbackPosition(position), position)) {
@@ -440,6 +444,18 @@ public final class Follower implements LogComparison.Listener {
                     subscribeLater();
                 });
         quarantineCopy.startCopy();
+    }
+
+    /**
+     * The copy misses the control batches of remote, absent and corrupt ranges. The leader has the same batches below
+     * {@code offset}, so it either lists such a transaction, or has a control batch that precedes this replica's admission.
+     */
+    private List<OpenTransaction> listReopenedTransactions(long offset) {
+        return Stream.concat(
+                        Objects.requireNonNull(quarantineCopy).listSplitTransactions().stream(),
+                        leaderTransactions.stream().filter(transaction -> transaction.firstOffset() < offset))
+                .distinct()
+                .toList();
     }
 
     /** Only an operator's forced election allows discarding committed records. */

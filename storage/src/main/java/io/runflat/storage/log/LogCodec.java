@@ -140,18 +140,11 @@ public final class LogCodec {
     }
 
     static ByteBuf encodeTruncation(LogPosition position, List<OpenTransaction> reopened) {
-        ByteBuf output = encodePosition(position);
-        reopened.forEach(
-                transaction -> output.writeLong(transaction.producerId()).writeLong(transaction.firstOffset()));
-        return output;
+        return OpenTransaction.writeAll(encodePosition(position), reopened);
     }
 
     static List<OpenTransaction> decodeReopenedTransactions(ByteBuf input) {
-        List<OpenTransaction> reopened = new ArrayList<>();
-        while (input.isReadable()) {
-            reopened.add(new OpenTransaction(input.readLong(), input.readLong()));
-        }
-        return reopened;
+        return OpenTransaction.readAll(input);
     }
 
     static LogPosition decodePosition(ByteBuf input) {

@@ -300,7 +300,8 @@ public final class LogState {
                 startOffset);
         generation++;
         producers.removeBatchesFrom(offset, 0);
-        if (transactions != null) {
+        if (transactions != null || !reopened.isEmpty()) {
+            transactions = Objects.requireNonNullElseGet(transactions, TransactionTable::new);
             transactions.rollBackTo(offset, reopened);
         }
         tail.rollBackTo(offset);

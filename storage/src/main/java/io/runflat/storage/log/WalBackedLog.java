@@ -271,7 +271,8 @@ final class WalBackedLog implements PartitionLog {
                 getStartOffset(),
                 state.getFirstBatchOffset(),
                 Math.min(ranges.findFirstAbsentOffset(), getEndOffset()),
-                state.epochs.listEpochMarkers(Long.MAX_VALUE));
+                state.epochs.listEpochMarkers(Long.MAX_VALUE),
+ getTransactionHistory().listUnstableTransactions());
     }
 
     @Override
