@@ -329,6 +329,22 @@ class ImpairmentTest {
         cluster.waitUntil(() -> getImpairments().isEmpty(), 6_000);
     }
 
+    /** As between a transaction's coordinator and a participant. */
+    @Test
+    void demotesOneEndOfAFailedLinkThatNoPartitionUses() {
+        startCluster(9);
+        connectToPeer(1, 5, ControllerServices.PROBES);
+        assertImpairmentsStay(5_000);
+
+        cluster.network.blockLink(getEndpoint(1), getEndpoint(5));
+        cluster.waitUntil(() -> !getImpairments().isEmpty(), 3_000);
+        assertImpairmentsStay(30_000);
+        assertThat(getImpairments()).isEqualTo(Map.of(5, UNREACHABLE_PEERS));
+
+        cluster.network.unblockAllLinks();
+        cluster.waitUntil(() -> getImpairments().isEmpty(), 10_000);
+    }
+
     @Test
     void failedConnectionsToAReachablePeerDemoteNobody() {
         startCluster(3);

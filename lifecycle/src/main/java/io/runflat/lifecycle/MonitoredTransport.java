@@ -10,15 +10,16 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Passes the endpoint of each outbound connection that is not established to {@code failureListener}, on that
- * connection's loop.
+ * Passes the endpoint of each outbound connection to {@code attemptListener}, and that of each which is not established
+ * to {@code failureListener}, on that connection's loop.
  */
-record MonitoredTransport(Transport delegate, Consumer<Endpoint> failureListener) implements Transport {
+record MonitoredTransport(Transport delegate, Consumer<Endpoint> attemptListener, Consumer<Endpoint> failureListener) implements Transport {
     /** A connection that its owner closes after a timeout of its own gets no callback, so the attempt has a timer. */
     private static final long CONNECT_TIMEOUT_MS = 4_000;
 
     @Override
     public Connection connect(Endpoint endpoint, String serviceName, EventLoop loop, ConnectionListener listener) {
+        attemptListener.accept(endpoint);
         AttemptListener attempt = new AttemptListener(listener, () -> failureListener.accept(endpoint));
         loop.scheduleMs(CONNECT_TIMEOUT_MS, attempt::failIfPending);
         return delegate.connect(endpoint, serviceName, loop, attempt);

@@ -2,6 +2,7 @@ package io.runflat.lifecycle;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
+import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.ControllerServices;
@@ -14,9 +15,11 @@ import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -47,6 +50,13 @@ public final class PeerMonitor {
     private final ImagePublisher publisher;
     private final Map<Integer, PeerLink> links = new ConcurrentSkipListMap<>();
     private final Queue<PeerLink> probeOrder = new ArrayDeque<>();
+
+    /**
+     * The brokers that this one has connected to without sharing a partition, as a transaction's coordinator and
+     * participants do. They stay, since a demotion ends the requests, and only probes can show that the link works again.
+     */
+    private final Set<Integer> contactedIds = new HashSet<>();
+
     private final ProbeRate rate;
     private final LoadMeter load;
     private final PeerCounts peerCounts;
@@ -59,6 +69,7 @@ public final class PeerMonitor {
     private Peers peers = Peers.NONE;
     private long elapsedMs;
     private long leaselessMs;
+    private boolean isClosed;
     private volatile boolean isolated;
 
     PeerMonitor(int brokerId, EventLoop loop, Transport transport, WallClocks wallClocks, ImagePublisher publisher) {
@@ -73,13 +84,14 @@ public final class PeerMonitor {
     }
 
     /**
-     * Returns the transport for replication, repair and forwarding. A firewall can pass established connections and
+     * Returns the transport for replication, repair, forwarding and transactions, whose peers are probed. A firewall can pass established connections and
      * drop new ones, so each connection that this transport cannot open makes the probes to that peer use a new one
      * too.
      */
     public Transport createMonitoredTransport() {
         return new MonitoredTransport(
                 transport,
+                endpoint -> loop.execute(() -> recordContact(endpoint)),
                 endpoint -> loop.execute(() -> links.values().forEach(link -> link.handleConnectFailure(endpoint))));
     }
 
@@ -187,6 +199,7 @@ public final class PeerMonitor {
     }
 
     void close() {
+        isClosed = true;
         rate.close();
         peers = Peers.NONE;
         updateLinks();
@@ -214,10 +227,31 @@ public final class PeerMonitor {
     private void updatePeers() {
         ClusterImage image = publisher.getAppliedImage();
         if (image.topics() != peersImage.topics() || (image != peersImage && links.size() < 2)) {
-            peersImage = image;
-            peerCounts.applyImage(image);
-            peers = Peers.findPeers(image, brokerId, peerCounts);
-            updateLinks();
+            selectPeers(image);
+        }
+    }
+
+    private void selectPeers(ClusterImage image) {
+        peersImage = image;
+        peerCounts.applyImage(image);
+        contactedIds.retainAll(image.brokers().keySet());
+        peers = Peers.findPeers(image, brokerId, peerCounts, contactedIds);
+        updateLinks();
+    }
+
+    /** A connection that outlives the last shared partition is replaced at its first timeout, and gets here again. */
+    private void recordContact(Endpoint endpoint) {
+        ClusterImage image = publisher.getAppliedImage();
+        peerCounts.applyImage(image);
+        Set<Integer> sharingIds = peerCounts.listPeerIds();
+        for (BrokerInfo broker : image.brokers().values()) {
+            if (!isClosed
+                    && broker.id() != brokerId
+                    && broker.internalEndpoint().equals(endpoint)
+                    && !sharingIds.contains(broker.id())
+                    && contactedIds.add(broker.id())) {
+                selectPeers(image);
+            }
         }
     }
 
