@@ -52,6 +52,7 @@ public final class TransactionApis implements ApiFamily {
 
     private final TransactionCoordinators coordinators;
     private final Shards shards;
+    private final EmptyTransactionErrors emptyTransactionErrors = new EmptyTransactionErrors();
 
     public TransactionApis(TransactionCoordinators coordinators, Shards shards) {
         this.coordinators = coordinators;
@@ -236,13 +237,17 @@ public final class TransactionApis implements ApiFamily {
             RequestContext context,
             RequestOrigin origin,
             Consumer<TransactionResult> callback) {
+        boolean raisesEpoch = context.getVersion() >= FIRST_EPOCH_BUMP_VERSION;
         coordinators.endTransaction(
                 request.transactionalId(),
                 new ProducerEpoch(request.producerId(), request.producerEpoch()),
                 request.committed(),
-                context.getVersion() >= FIRST_EPOCH_BUMP_VERSION,
+                raisesEpoch,
                 origin,
-                callback);
+                result -> callback.accept(result.error() == CoordinatorError.INVALID_TXN_STATE
+                        ? TransactionResult.createFailure(
+                                emptyTransactionErrors.selectError(request, raisesEpoch, context.getClientSoftware()))
+                        : result));
     }
 
     private static void sendEndResult(RequestContext context, TransactionResult result) {
