@@ -5,7 +5,6 @@ Developers and testers, who are models, saw or suspected these. None has a confi
 | Area | Lead |
 |---|---|
 | Transactions | librdkafka often gets an abortable "skipped sequence numbers" error under faults, once after a stall of 40 s |
-| | librdkafka gets a fatal `INVALID_TXN_STATE` when it aborts during a failover, apparently before its partitions are registered |
 | | An aborted transaction of 20 MB delayed its partition for 14 s behind another partition's backlog, against 6.7 s when committed |
 | | Untested on real processes: forced elections, corruption, power loss, the expiry of transactional IDs, Sarama. Simulated clients reuse no sequence |
 | Tiered storage | Tiered `FORCED_ELECTIONS` seed 3154 failed on `58cb6212`, apparently like [seed 30](replaced-isr-in-the-deletion-checker.md) |

@@ -49,5 +49,5 @@ They miss `transaction-delivery-commit` and `transaction-offsets-registration-wa
 
 - A transaction that crosses the start of a summary stays in the heap. Many thousands of concurrent aborting producers in one partition therefore weaken the bound.
 - A skip in a WAL bypass encodes the log's whole index on the heap. The bypass keeps at most one deferred update waiting, and does not charge it to the reserve.
-- A rollback cannot reopen a committed transaction whose control batch is in an absent or corrupt range. That replica takes it for committed, which it was, until its leader's next control batch.
+- A rollback cannot read a control batch in a remote, absent or corrupt range, so it [also reopens the leader's transactions](../bugs/evicted-commit-marker-splits-replicas.md).
 - The simulator runs no forced election with transactions, and no fetch session with `read_committed`.

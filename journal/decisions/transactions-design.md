@@ -26,10 +26,13 @@ Brokers hold a request until it can proceed, because each retriable error costs 
 | A leader queries the coordinator about each open transaction | `query` |
 | A query registers an unlisted participant if its epoch is current and has ended no transaction | `late-registration` |
 | *Orphaned* aborts only the queried transaction, in the same leader epoch | `reply-binding` |
+| A request that has got a response starts no further write | `cancellation` |
+| Every grant is registered before the entry that ends its transaction | `grant-registration` |
+| A participant's abort gets a number only if it lacks no decision, checks that its transaction is still open, and then names that number | `abort-delivery-check`, `abort-confirmation`, `abort-number` |
 | The client's part: a V1 producer that abandons a batch raises its epoch. Otherwise that batch can join its next transaction | `client-bump` |
 
 A grant must also be newer than the producer's last control batch. Removing that had no counterexample with one partition (126,106 states), so it has no check.
-The model has one transactional ID. It omits InitProducerId retries, sequences, offsets, ID rotation, expiry, storage and forced elections.
+The model has one transactional ID. It omits InitProducerId retries, sequences, offsets, ID rotation, expiry, storage, lost ranges and forced elections.
 
 ## The coordinator
 
