@@ -56,7 +56,8 @@ final class FakeReplica extends InMemoryPartition {
 
     @Override
     public boolean isLeadershipConfirmed() {
-        return super.isLeadershipConfirmed() && info.leaderEpoch() == log.getInfo().leaderEpoch();
+        return super.isLeadershipConfirmed()
+                && info.leaderEpoch() == log.getInfo().leaderEpoch();
     }
 
     @Override

@@ -101,7 +101,9 @@ final class FakeTransactionNetwork {
             PartitionId target, TransactionRequest request, Consumer<TransactionResponse> callback) {
         boolean isOffsetsTopic = target.topicId().equals(log.getTopic().id());
         if (unavailablePartitions.contains(target)
- || (losesRegistrations && request instanceof RegisterParticipant registration && !registration.acceptsGrant())
+                || (losesRegistrations
+                        && request instanceof RegisterParticipant registration
+                        && !registration.acceptsGrant())
                 || (isOffsetsTopic && !brokers.containsKey(log.getInfo().leader()))) {
             callback.accept(TransactionResponse.RETRY);
         } else if (isOffsetsTopic) {

@@ -87,7 +87,8 @@ final class TestProducer {
 
     Status queryTransaction(int brokerId, ProducerEpoch producer, PartitionId partitionId) {
         return cluster.awaitResult(startRequest(
-                        brokerId, new QueryTransaction(producer.producerId(), producer.epoch(), partitionId, false, null)))
+                        brokerId,
+                        new QueryTransaction(producer.producerId(), producer.epoch(), partitionId, false, null)))
                 .status();
     }
 

@@ -136,7 +136,11 @@ class TransactionCoordinatorTest {
         // The first write is ignored, because the commit precedes it.
         cluster.log.resumeCommits();
         cluster.runForMs(100);
-        assertThat(previous.describeTransaction().entries().getFirst().producer().epoch())
+        assertThat(previous.describeTransaction()
+                        .entries()
+                        .getFirst()
+                        .producer()
+                        .epoch())
                 .as("the epoch after the commit")
                 .isEqualTo((short) 1);
         assertThat(producer.initProducer()).isEqualTo(NONE);

@@ -13,7 +13,8 @@ import java.util.function.Function;
  * Passes the endpoint of each outbound connection to {@code attemptListener}, and that of each which is not established
  * to {@code failureListener}, on that connection's loop.
  */
-record MonitoredTransport(Transport delegate, Consumer<Endpoint> attemptListener, Consumer<Endpoint> failureListener) implements Transport {
+record MonitoredTransport(Transport delegate, Consumer<Endpoint> attemptListener, Consumer<Endpoint> failureListener)
+        implements Transport {
     /** A connection that its owner closes after a timeout of its own gets no callback, so the attempt has a timer. */
     private static final long CONNECT_TIMEOUT_MS = 4_000;
 

@@ -53,7 +53,8 @@ public final class PeerMonitor {
 
     /**
      * The brokers that this one has connected to without sharing a partition, as a transaction's coordinator and
-     * participants do. They stay, since a demotion ends the requests, and only probes can show that the link works again.
+     * participants do. They stay, since a demotion ends the requests, and only probes can show that the link works
+     * again.
      */
     private final Set<Integer> contactedIds = new HashSet<>();
 
@@ -84,9 +85,9 @@ public final class PeerMonitor {
     }
 
     /**
-     * Returns the transport for replication, repair, forwarding and transactions, whose peers are probed. A firewall can pass established connections and
-     * drop new ones, so each connection that this transport cannot open makes the probes to that peer use a new one
-     * too.
+     * Returns the transport for replication, repair, forwarding and transactions, whose peers are probed. A firewall
+     * can pass established connections and drop new ones, so each connection that this transport cannot open makes the
+     * probes to that peer use a new one too.
      */
     public Transport createMonitoredTransport() {
         return new MonitoredTransport(

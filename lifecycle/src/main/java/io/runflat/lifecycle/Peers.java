@@ -16,7 +16,10 @@ record Peers(Set<Integer> brokerIds, boolean leadsAlone) {
 
     private static final int MIN_PEER_COUNT = 2;
 
-    /** Selects the brokers that share a partition with it and {@code contactedIds}, and if those are too few, the ones with the next IDs. */
+    /**
+     * Selects the brokers that share a partition with it and {@code contactedIds}, and if those are too few, the ones
+     * with the next IDs.
+     */
     static Peers findPeers(ClusterImage image, int brokerId, PeerCounts counts, Set<Integer> contactedIds) {
         Set<Integer> brokerIds = counts.listPeerIds();
         brokerIds.addAll(contactedIds);

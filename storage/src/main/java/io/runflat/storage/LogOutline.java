@@ -11,9 +11,15 @@ import java.util.List;
  *
  * @param firstBatchOffset a batch boundary at or below {@code startOffset}
  * @param contiguousEndOffset the first absent offset, or the end offset
- * @param unstableTransactions those without a committed control batch. Releases before 0.5.0 neither write nor read them
+ * @param unstableTransactions those without a committed control batch. Releases before 0.5.0 neither write nor read
+ *     them
  */
-public record LogOutline(long startOffset, long firstBatchOffset, long contiguousEndOffset, List<EpochMarker> markers, List<OpenTransaction> unstableTransactions) {
+public record LogOutline(
+        long startOffset,
+        long firstBatchOffset,
+        long contiguousEndOffset,
+        List<EpochMarker> markers,
+        List<OpenTransaction> unstableTransactions) {
     public static LogOutline readFrom(ByteBuf input) {
         checkFormat(
                 input.isReadable(3 * Long.BYTES), "Log outline is too short: readableBytes=%s", input.readableBytes());
@@ -26,12 +32,14 @@ public record LogOutline(long startOffset, long firstBatchOffset, long contiguou
                 firstBatchOffset,
                 startOffset);
         List<EpochMarker> markers = EpochMarkerCodec.readEpochMarkersWithIds(input);
-        return new LogOutline(startOffset, firstBatchOffset, contiguousEndOffset, markers, OpenTransaction.readAll(input));
+        return new LogOutline(
+                startOffset, firstBatchOffset, contiguousEndOffset, markers, OpenTransaction.readAll(input));
     }
 
     public ByteBuf writeTo(ByteBuf output) {
         output.writeLong(startOffset).writeLong(firstBatchOffset).writeLong(contiguousEndOffset);
-        return OpenTransaction.writeAll(EpochMarkerCodec.writeEpochMarkersWithIds(output, markers), unstableTransactions);
+        return OpenTransaction.writeAll(
+                EpochMarkerCodec.writeEpochMarkersWithIds(output, markers), unstableTransactions);
     }
 
     /**

@@ -26,7 +26,8 @@ public record OpenTransaction(long producerId, long firstOffset) {
     }
 
     public static ByteBuf writeAll(ByteBuf output, List<OpenTransaction> transactions) {
-        transactions.forEach(transaction -> output.writeLong(transaction.producerId).writeLong(transaction.firstOffset));
+        transactions.forEach(
+                transaction -> output.writeLong(transaction.producerId).writeLong(transaction.firstOffset));
         return output;
     }
 }

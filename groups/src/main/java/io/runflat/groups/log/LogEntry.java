@@ -127,7 +127,12 @@ public sealed interface LogEntry {
      */
     @WireTag(8)
     record TransactionUpdate(
-            String transactionalId, long producerId, long number, long timeMs, TransactionChange change, @Nullable BaseState base)
+            String transactionalId,
+            long producerId,
+            long number,
+            long timeMs,
+            TransactionChange change,
+            @Nullable BaseState base)
             implements GroupChange {
         public static final long NO_NUMBER = 0;
     }

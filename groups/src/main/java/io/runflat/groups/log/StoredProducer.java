@@ -81,14 +81,16 @@ public final class StoredProducer {
      * Returns the state that the writer of {@code update} had, with what {@code stored} can add to it. That is
      * {@code stored} itself unless one of the two replicas has skipped changes.
      */
-    static @Nullable StoredProducer adoptBase(@Nullable StoredProducer stored, TransactionUpdate update, BaseState base) {
+    static @Nullable StoredProducer adoptBase(
+            @Nullable StoredProducer stored, TransactionUpdate update, BaseState base) {
         if (update.number() == TransactionUpdate.NO_NUMBER) {
             return null;
         }
         ProducerEpoch epoch = new ProducerEpoch(update.producerId(), base.epoch());
         StoredProducer result = stored;
         if (result == null || result.number != update.number() || !result.current.equals(epoch)) {
-            // The outcome of a transaction that was ongoing before the skipped range is unknown, and so is the last one.
+            // The outcome of a transaction that was ongoing before the skipped range is unknown, and so is the last
+            // one.
             result = new StoredProducer(
                     update,
                     new ProducerSnapshot(
@@ -103,9 +105,10 @@ public final class StoredProducer {
                             null));
         }
         result.participants.addAll(base.participants());
-        // A participant may have forgotten the number of a delivered decision, and would end a later transaction with it.
-        if (result.decisions.removeIf(
-                decision -> decision.number() < base.firstUndeliveredNumber() || decision.number() >= update.number())) {
+        // A participant may have forgotten the number of a delivered decision, and would end a later transaction with
+        // it.
+        if (result.decisions.removeIf(decision ->
+                decision.number() < base.firstUndeliveredNumber() || decision.number() >= update.number())) {
             result.removeDeliveries(Map.of());
         }
         return result;
@@ -284,7 +287,9 @@ public final class StoredProducer {
                 timeoutMs,
                 hasEndedInEpoch(),
                 decisions.isEmpty() ? number : decisions.getFirst().number(),
-                endsTransaction && participants.size() <= MAX_BASE_PARTICIPANT_COUNT ? List.copyOf(participants) : List.of());
+                endsTransaction && participants.size() <= MAX_BASE_PARTICIPANT_COUNT
+                        ? List.copyOf(participants)
+                        : List.of());
     }
 
     TransactionUpdate exportUpdate() {
@@ -303,7 +308,7 @@ public final class StoredProducer {
                         List.copyOf(decisions),
                         lastDecision,
                         previousEpoch),
- /* base= */ null);
+                /* base= */ null);
     }
 
     private void addDecision(Decision decision) {

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface TransactionChange {
     /** Returns whether the change ends the current transaction, even one without participants. */
     default boolean endsTransaction() {
-        return this instanceof ProducerInitialized || this instanceof TransactionDecided || this instanceof ProducerRetired;
+        return this instanceof ProducerInitialized
+                || this instanceof TransactionDecided
+                || this instanceof ProducerRetired;
     }
 
     /**

@@ -89,7 +89,12 @@ public final class OffsetParticipant {
         return context.repeatRequest(
                 new PartitionId(
                         participant.topicId(), TransactionalProducerIds.getCoordinatorIndex(producer.producerId())),
-                new QueryTransaction(producer.producerId(), producer.epoch(), participant, /* abortsOngoing= */ false, /* abortedNumber= */ null),
+                new QueryTransaction(
+                        producer.producerId(),
+                        producer.epoch(),
+                        participant,
+                        /* abortsOngoing= */ false,
+                        /* abortedNumber= */ null),
                 response -> {
                     queries.remove(transaction);
                     if (response.status() == Status.ORPHANED

@@ -70,7 +70,8 @@ public record TransactionContext(
             @Nullable StoredProducer stored,
             TransactionChange change,
             Consumer<CoordinatorError> callback) {
-        TransactionUpdate update = getStore().getTransactions().createUpdate(transactionalId, stored, clock.estimateWriteTimeMs(), change);
+        TransactionUpdate update =
+                getStore().getTransactions().createUpdate(transactionalId, stored, clock.estimateWriteTimeMs(), change);
         if (stored != null
                 && stored.isOngoing()
                 && (change instanceof TransactionDecided || change instanceof ProducerRetired)) {

@@ -105,7 +105,8 @@ public final class TransactionCoordinator {
             boolean raisesEpoch,
             RequestOrigin origin,
             Consumer<TransactionResult> callback) {
-        return submitClientRequest(transactionalId, new EndOperation(producer, isCommit, raisesEpoch, origin), callback);
+        return submitClientRequest(
+                transactionalId, new EndOperation(producer, isCommit, raisesEpoch, origin), callback);
     }
 
     public void registerParticipant(RegisterParticipant request, Consumer<TransactionResponse> callback) {
@@ -186,7 +187,8 @@ public final class TransactionCoordinator {
         return context.getStore().getTransactions();
     }
 
-    private <T> ScheduledTask submitClientRequest(String transactionalId, Operation<T> operation, Consumer<T> callback) {
+    private <T> ScheduledTask submitClientRequest(
+            String transactionalId, Operation<T> operation, Consumer<T> callback) {
         return getLiveProducer(transactionalId)
                 .submitOperation(operation, context.config().commitTimeoutMs(), callback);
     }

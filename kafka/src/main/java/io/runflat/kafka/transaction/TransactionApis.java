@@ -244,10 +244,11 @@ public final class TransactionApis implements ApiFamily {
                 request.committed(),
                 raisesEpoch,
                 origin,
-                result -> callback.accept(result.error() == CoordinatorError.INVALID_TXN_STATE
-                        ? TransactionResult.createFailure(
-                                emptyTransactionErrors.selectError(request, raisesEpoch, context.getClientSoftware()))
-                        : result));
+                result -> callback.accept(
+                        result.error() == CoordinatorError.INVALID_TXN_STATE
+                                ? TransactionResult.createFailure(emptyTransactionErrors.selectError(
+                                        request, raisesEpoch, context.getClientSoftware()))
+                                : result));
     }
 
     private static void sendEndResult(RequestContext context, TransactionResult result) {

@@ -40,9 +40,11 @@ class EmptyTransactionTest {
                 .setProducerEpoch(producer.producerEpoch())
                 .setCommitted(isCommit);
 
-        assertThat(client.sendRequest(request, version, EndTxnResponseData.class).errorCode())
+        assertThat(client.sendRequest(request, version, EndTxnResponseData.class)
+                        .errorCode())
                 .isEqualTo(firstError.code());
-        assertThat(client.sendRequest(request, version, EndTxnResponseData.class).errorCode())
+        assertThat(client.sendRequest(request, version, EndTxnResponseData.class)
+                        .errorCode())
                 .isEqualTo(secondError.code());
     }
 }

@@ -448,7 +448,8 @@ public final class Follower implements LogComparison.Listener {
 
     /**
      * The copy misses the control batches of remote, absent and corrupt ranges. The leader has the same batches below
-     * {@code offset}, so it either lists such a transaction, or has a control batch that precedes this replica's admission.
+     * {@code offset}, so it either lists such a transaction, or has a control batch that precedes this replica's
+     * admission.
      */
     private List<OpenTransaction> listReopenedTransactions(long offset) {
         return Stream.concat(

@@ -166,13 +166,18 @@ public final class Participant {
     }
 
     private void repeatQuery(PartitionId coordinator, TransactionalProducer open, QueryKey key, long abortedNumber) {
-        QueryTransaction query =
-                new QueryTransaction(open.producerId(), open.epoch(), replica.getId(), key.abortsOngoing(), abortedNumber);
+        QueryTransaction query = new QueryTransaction(
+                open.producerId(), open.epoch(), replica.getId(), key.abortsOngoing(), abortedNumber);
         queries.put(key, channel.repeatRequest(coordinator, query, response -> {
             if (response.status() == Status.ORPHANED) {
                 abortOrphan(open);
             } else if (response.status() == Status.PENDING && response.number() > abortedNumber) {
-                confirmAbort(coordinator, open, key, response.number(), shard.getLoop().getClock().getMonotonicNanos());
+                confirmAbort(
+                        coordinator,
+                        open,
+                        key,
+                        response.number(),
+                        shard.getLoop().getClock().getMonotonicNanos());
             }
         }));
     }
@@ -193,7 +198,8 @@ public final class Participant {
                     key,
                     shard.getLoop()
                             .scheduleMs(
-                                    Ticker.INTERVAL_MS, () -> confirmAbort(coordinator, open, key, number, responseNanos)));
+                                    Ticker.INTERVAL_MS,
+                                    () -> confirmAbort(coordinator, open, key, number, responseNanos)));
         }
     }
 

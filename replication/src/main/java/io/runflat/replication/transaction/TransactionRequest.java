@@ -45,7 +45,12 @@ public sealed interface TransactionRequest {
      *     participant lacks no decision, {@code PENDING} has that one's number. Null before release 0.5.0
      */
     @WireTag(1)
-    record QueryTransaction(long producerId, short producerEpoch, PartitionId participant, boolean abortsOngoing, @Nullable Long abortedNumber)
+    record QueryTransaction(
+            long producerId,
+            short producerEpoch,
+            PartitionId participant,
+            boolean abortsOngoing,
+            @Nullable Long abortedNumber)
             implements TransactionRequest {
         public static final long UNKNOWN_NUMBER = 0;
     }

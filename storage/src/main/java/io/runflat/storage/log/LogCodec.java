@@ -15,7 +15,6 @@ import io.runflat.storage.OpenTransaction;
 import io.runflat.storage.RemoteHead;
 import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.history.ProducerTable;
-import java.util.ArrayList;
 import java.util.List;
 
 /** The stored form of a {@link LogState}: its checkpoint image, and the fields of its WAL entries. */

@@ -272,7 +272,7 @@ final class WalBackedLog implements PartitionLog {
                 state.getFirstBatchOffset(),
                 Math.min(ranges.findFirstAbsentOffset(), getEndOffset()),
                 state.epochs.listEpochMarkers(Long.MAX_VALUE),
- getTransactionHistory().listUnstableTransactions());
+                getTransactionHistory().listUnstableTransactions());
     }
 
     @Override
