@@ -8,7 +8,7 @@ and KafkaJS. "Moved" is `NOT_COORDINATOR`, "unconfirmed" `COORDINATOR_NOT_AVAILA
 
 | Call | What clients do not retry | Response |
 |---|---|---|
-| OffsetFetch | librdkafka: moved and unconfirmed. Java 2.8: unconfirmed | Unconfirmed becomes moved. Partitions get `UNSTABLE_OFFSET_COMMIT` |
+| OffsetFetch | librdkafka: moved and unconfirmed. Java 2.8: unconfirmed | Unconfirmed becomes moved. Partitions get `UNSTABLE_OFFSET_COMMIT`. librdkafka outside a group [gets a close](../bugs/librdkafka-admin-crashes-after-a-coordinator-move.md) |
 | Heartbeat | Java and kafka-python: loading | It waits for up to 1 s, and loading then becomes unconfirmed |
 | SyncGroup | Java: loading | `REBALANCE_IN_PROGRESS` |
 | JoinGroup | KafkaJS: unconfirmed and loading restart its consumer | Unchanged |
@@ -22,7 +22,7 @@ and KafkaJS. "Moved" is `NOT_COORDINATOR`, "unconfirmed" `COORDINATOR_NOT_AVAILA
 
 | Option | Result |
 |---|---|
-| Close the connection | Not built. librdkafka retries, but not if its assignment has changed meanwhile: those partitions then stay queried for good |
+| Close the connection | Not for members. librdkafka retries, but not if its assignment has changed meanwhile: those partitions then stay queried for good |
 | Loading instead of moved | Not built. It retries on the same broker, and a consumer without heartbeats looks up its coordinator only every 10 minutes |
 | `KAFKA_STORAGE_ERROR` | Not built. librdkafka looks up and retries, but every client would have to be recognized |
 | **Moved, with unstable partitions** | librdkafka looks up and retries. Other clients read only the group's error |

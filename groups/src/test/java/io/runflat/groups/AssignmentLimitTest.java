@@ -83,11 +83,17 @@ class AssignmentLimitTest {
         first.sendHeartbeat();
         cluster.runForMs(150);
         assertThat(first.sendHeartbeat().assignment()).isEmpty();
+        cluster.runForMs(1_000);
+        assertThat(first.sendHeartbeat().assignment()).hasSize(25_000);
+        first.leaveGroup(ConsumerHeartbeat.LEAVE_EPOCH);
+        cluster.runForMs(10);
+        cluster.assignorSliceCount = 0;
 
+        first.sendHeartbeat();
         first.leaveGroup(ConsumerHeartbeat.LEAVE_EPOCH);
         cluster.runForMs(1_000);
 
-        assertThat(cluster.assignorSliceCount).isEqualTo(2);
+        assertThat(cluster.assignorSliceCount).isOne();
         assertThat(cluster.getLeader().getMemoryBytes())
                 .isEqualTo(cluster.getBroker(1).getMemoryBytes());
     }

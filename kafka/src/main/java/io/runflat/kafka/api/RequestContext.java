@@ -24,7 +24,7 @@ public interface RequestContext {
         return ClientSoftware.OTHER;
     }
 
-    /** Returns whether the connection has sent a JoinGroup, and so belongs to a consumer. */
+    /** Returns whether the connection has sent a JoinGroup or ConsumerGroupHeartbeat, and so belongs to a consumer. */
     boolean hasJoinedGroup();
 
     /** Selects the entry of {@code BrokerInfo.listeners} that this client can reach. */

@@ -284,7 +284,7 @@ public final class ClientConnection {
 
     void recordRequest(ApiKeys apiKey) {
         idleTime.recordRequest(apiKey);
-        if (apiKey == ApiKeys.JOIN_GROUP) {
+        if (apiKey == ApiKeys.JOIN_GROUP || apiKey == ApiKeys.CONSUMER_GROUP_HEARTBEAT) {
             hasJoinedGroup = true;
         }
         hasPositionQuery |= apiKey == ApiKeys.OFFSET_FOR_LEADER_EPOCH || apiKey == ApiKeys.LIST_OFFSETS;

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
@@ -93,7 +94,12 @@ final class OffsetFetchApi implements ApiFamily {
                                     groupId,
                                     createPartitionFilter(group),
                                     request.requireStable() || impliesStable,
-                                    impliesStable ? result -> callback.accept(rejectUnstable(result)) : callback);
+                                    result -> adaptResult(
+                                            impliesStable ? rejectUnstable(result) : result,
+                                            group,
+                                            groups.size(),
+                                            context,
+                                            callback));
                         },
                         GroupOffsets::offsetCount,
                         GroupOffsets::createFailure),
@@ -108,6 +114,27 @@ final class OffsetFetchApi implements ApiFamily {
                             .build(version)
                             .data();
                 });
+    }
+
+    /**
+     * Passes {@code result} on, unless it closes the connection. librdkafka's admin client has a segmentation fault at
+     * NOT_COORDINATOR. A consumer with a manual assignment looks the same, and finds its coordinator after a close.
+     */
+    private static void adaptResult(
+            GroupOffsets result,
+            OffsetFetchRequestGroup group,
+            int groupCount,
+            RequestContext context,
+            Consumer<GroupOffsets> callback) {
+        if (getErrorCode(result) != Errors.NOT_COORDINATOR.code()
+                || context.getClientSoftware() != ClientSoftware.LIBRDKAFKA
+                || context.hasJoinedGroup()) {
+            callback.accept(result);
+        } else if (group.topics() == null || groupCount > 1) {
+            callback.accept(GroupOffsets.createFailure(CoordinatorError.COORDINATOR_LOAD_IN_PROGRESS));
+        } else {
+            context.closeConnection("this broker is not the confirmed coordinator, so the client must find that");
+        }
     }
 
     /** Ignores the ACLs, which can change before the response applies them. */

@@ -374,6 +374,21 @@ class MembershipApisTest {
     }
 
     @Test
+    void librdkafkaAdminClientNeverGetsNotCoordinatorForAnOffsetFetch() {
+        client.software = ClientSoftware.LIBRDKAFKA;
+        cluster.moveCoordinator(1);
+        var request = new OffsetFetchRequestData().setGroupId(GROUP_ID).setTopics(null);
+
+        assertThat(client.sendRequest(request, 7, OffsetFetchResponseData.class).errorCode())
+                .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+        request.setTopics(List.of(new OffsetFetchRequestData.OffsetFetchRequestTopic()
+                .setName("orders")
+                .setPartitionIndexes(List.of(0))));
+        assertThatThrownBy(() -> client.sendRequest(request, 7, OffsetFetchResponseData.class))
+                .hasStackTraceContaining("not the confirmed coordinator");
+    }
+
+    @Test
     void heartbeatWaitsForALoadingCoordinator() {
         String memberId = joinGroup(createJoin(), 3).memberId();
         syncGroup(memberId, 3);
@@ -398,6 +413,7 @@ class MembershipApisTest {
     @ParameterizedTest
     @ValueSource(ints = {7, 9})
     void offsetFetchOnAFormerCoordinatorHasThePartitionErrorThatLibrdkafkaRetries(int version) {
+        client.hasJoinedGroup = true;
         client.software = ClientSoftware.LIBRDKAFKA;
         cluster.moveCoordinator(1);
         var group = new OffsetFetchRequestData.OffsetFetchRequestGroup()
