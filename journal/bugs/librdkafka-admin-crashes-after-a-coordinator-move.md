@@ -13,3 +13,4 @@ partitions may be a consumer's with a manual assignment, so the broker closes th
 **Cost.** The close fails that connection's other requests. By reading, a consumer that changes its manual assignment incrementally at that moment does not repeat its request.
 
 **Not covered.** The admin client caches its coordinator, and no error removes that entry. Its calls keep failing until the entry expires, or the coordinator returns.
+After the close, it reconnected at once in one run, and its calls timed out for the remaining 30 s in another.
