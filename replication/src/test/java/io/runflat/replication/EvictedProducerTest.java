@@ -3,6 +3,7 @@ package io.runflat.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.DirectoryHealth;
 import io.runflat.control.protocol.AllocateProducerIdsRequest;
 import io.runflat.metadata.TopicCreation;
 import io.runflat.replication.TestBroker.AppendResult;
@@ -114,6 +115,32 @@ class EvictedProducerTest {
         assertThat(cluster.waitForResult(result).baseOffset).isEqualTo(5);
     }
 
+    @Test
+    void leaderWithAStalledDiskGetsTheRowsFromAFollower() {
+        stallLeader();
+        for (int attempt = 0; attempt < DuplicateDetector.REQUIRED_ATTEMPT_COUNT; attempt++) {
+            assertThat(sendBatch(getLeader().createBatch(1, NEW_ID, 0, 1)).error)
+                    .isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        }
+
+        assertThat(sendBatch(batches.get(3)).baseOffset).isEqualTo(4);
+        assertThat(sendBatch(getLeader().createBatch(0, NEW_ID, 0, 0)).baseOffset)
+                .isEqualTo(5);
+    }
+
+    @Test
+    void followerThatHasForgottenTheProducerDoesNotCallItNew() {
+        List.of(2, 3).forEach(id -> ProducerTables.forgetProducers(cluster.getBroker(id)));
+        stallLeader();
+
+        AppendResult result = getLeader().appendBatch(batches.getFirst().copy(), 1);
+        cluster.scheduler.runForMs(700);
+        assertThat(getLeader().getLog().getEndOffset()).isEqualTo(4);
+
+        getLeader().setReadsStalled(false);
+        assertThat(cluster.waitForResult(result).baseOffset).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"none", "rebuild"})
     void retryIsFoundInTheLogIfItsPageIsCorrupt(String fault) throws IOException {
@@ -141,6 +168,12 @@ class EvictedProducerTest {
         assertThat(sendBatch(batches.get(3)).error).isEqualTo(PartitionError.TOO_MANY_PRODUCERS);
         assertThat(getLeader().getLog().getProducerHistory().containsProducer(FIRST_ID))
                 .isFalse();
+    }
+
+    private void stallLeader() {
+        getLeader().setReadsStalled(true);
+        getLeader().reportedHealth = DirectoryHealth.DEGRADED;
+        cluster.publishImage();
     }
 
     private void injectFault(String fault) {

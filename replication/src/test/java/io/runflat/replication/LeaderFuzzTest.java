@@ -9,6 +9,7 @@ import io.runflat.common.LogPosition;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.FollowerMessages;
 import io.runflat.replication.protocol.LookupRequest;
+import io.runflat.replication.protocol.ProducerRowRequest;
 import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.storage.TimestampQuery;
@@ -24,7 +25,8 @@ class LeaderFuzzTest extends FuzzTest {
             ConnectionKind.LIVE.getServiceName(0),
             ConnectionKind.CATCH_UP.getServiceName(0),
             RangeRequest.getServiceName(0),
-            LookupRequest.getServiceName(0));
+            LookupRequest.getServiceName(0),
+            ProducerRowRequest.getServiceName(0));
     private static final long STREAM_ID = 9;
 
     @Override
@@ -35,11 +37,14 @@ class LeaderFuzzTest extends FuzzTest {
                 .flatMap(end -> Stream.of(createConnectionInput(0, end), createConnectionInput(1, end)));
         ByteBuf lookup = Unpooled.buffer();
         new LookupRequest(TestCluster.PARTITION_ID, new TimestampQuery.AtLeast(0, 1), 3).writeTo(lookup);
+        ByteBuf row = Unpooled.buffer();
+        new ProducerRowRequest(TestCluster.PARTITION_ID, 7, 3).writeTo(row);
         return Stream.concat(
                         inputs,
                         Stream.of(
                                 FuzzMessage.encodeInput(new FuzzMessage(2, ByteBufUtil.getBytes(repair))),
-                                FuzzMessage.encodeInput(new FuzzMessage(3, ByteBufUtil.getBytes(lookup)))))
+                                FuzzMessage.encodeInput(new FuzzMessage(3, ByteBufUtil.getBytes(lookup))),
+                                FuzzMessage.encodeInput(new FuzzMessage(4, ByteBufUtil.getBytes(row)))))
                 .toList();
     }
 

@@ -26,9 +26,7 @@ import io.runflat.storage.ProducerLookup;
 import io.runflat.storage.RememberedBatch;
 import io.runflat.storage.TransactionalProducer;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.SequencedMap;
-import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,9 +100,6 @@ public final class DuplicateDetector {
 
     /** The searches that have outlasted their requests. The next attempt continues them. */
     private final SequencedMap<BatchIdentity, ExpiredBatchSearch> suspendedSearches = new LinkedHashMap<>(0);
-
-    /** An entry ends with its batch. */
-    private final Map<IncomingBatch, ProducerLookup> lookups = new WeakHashMap<>(0);
 
     DuplicateDetector(ReplicaState replica, BatchReader reader, Runnable resumeLater) {
         this.reader = reader;
@@ -213,9 +208,18 @@ public final class DuplicateDetector {
         if (needsRow && !replica.getStore().hasProducerCapacity(replica.getId().topicId())) {
             return new Reject(PartitionError.TOO_MANY_PRODUCERS);
         }
-        if (lookups.computeIfAbsent(batch, _ -> log.createProducerLookup(producerId))
-                .resumeLookup(resumeLater)) {
+        if (batch.producerLookup == null) {
+            batch.producerLookup = log.createProducerLookup(producerId);
+        }
+        ProducerLookup lookup = batch.producerLookup;
+        if (lookup.isComplete()) {
             return null;
+        }
+        boolean asksPeers = needsRow
+                && replica.hasDegradedDirectory()
+                && replica.getReader().requestProducerRow(lookup, resumeLater);
+        if (!asksPeers) {
+            lookup.resumeLookup(resumeLater);
         }
         return batch.canWait(LONG_WAIT_MS) ? Wait.EVICTED_ROW : TIMED_OUT;
     }

@@ -18,6 +18,7 @@ import io.runflat.replication.RetryOrder;
 import io.runflat.replication.TransactionalClient;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.transaction.Registration;
+import io.runflat.storage.ProducerLookup;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,9 @@ final class IncomingBatch implements AppendCallback {
 
     @Nullable
     ExpiredBatchSearch expiredSearch;
+
+    @Nullable
+    ProducerLookup producerLookup;
 
     @Nullable
     Registration registration;
@@ -192,6 +196,7 @@ final class IncomingBatch implements AppendCallback {
         releaseBytes();
         search = null;
         expiredSearch = null;
+        producerLookup = null;
         if (origin != null) {
             origin.rejections().recordAcceptance(partitionId, identity);
             announcer.getOrders().recordAcceptance(this);

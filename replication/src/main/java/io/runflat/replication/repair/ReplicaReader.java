@@ -11,6 +11,7 @@ import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
+import io.runflat.storage.ProducerLookup;
 import io.runflat.storage.ReadStatus;
 import io.runflat.storage.RemoteHead;
 import io.runflat.storage.RemoteLog;
@@ -36,6 +37,7 @@ public final class ReplicaReader implements FailoverReader {
     private final PeerReadCache peerReads;
     private final Transport transport;
     private final RangePeers peers;
+    private @Nullable PeerRowLookup peerRows;
 
     public ReplicaReader(
             ReplicaState replica, RangeFetcher rangeFetcher, PeerReadCache peerReads, RangeFetchScheduler scheduler) {
@@ -146,6 +148,14 @@ public final class ReplicaReader implements FailoverReader {
         if (!log.getBypass().isActive()) {
             rangeFetcher.fetchForReader(offset);
         }
+    }
+
+    @Override
+    public boolean requestProducerRow(ProducerLookup lookup, Runnable onResponse) {
+        if (peerRows == null) {
+            peerRows = new PeerRowLookup(replica, transport, peers);
+        }
+        return peerRows.requestRow(lookup, onResponse);
     }
 
     private boolean isStoreResponsive() {

@@ -29,10 +29,12 @@ import io.runflat.replication.load.LoadSample;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.ForwardingMessages;
 import io.runflat.replication.protocol.LookupRequest;
+import io.runflat.replication.protocol.ProducerRowRequest;
 import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.repair.LookupService;
 import io.runflat.replication.repair.PeerReadCache;
+import io.runflat.replication.repair.ProducerRowService;
 import io.runflat.replication.repair.RangeFetchScheduler;
 import io.runflat.replication.repair.RangeFetcher;
 import io.runflat.replication.repair.RangeService;
@@ -141,6 +143,10 @@ final class ReplicaShard implements Shard, LoadReporter.Source {
                 LookupRequest.getServiceName(index),
                 loop,
                 connection -> new LookupService(connection, this::findState));
+        transport.registerService(
+                ProducerRowRequest.getServiceName(index),
+                loop,
+                connection -> new ProducerRowService(connection, this::findLog));
     }
 
     /** Thread-safe. */

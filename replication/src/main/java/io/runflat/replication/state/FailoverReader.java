@@ -1,6 +1,7 @@
 package io.runflat.replication.state;
 
 import io.runflat.storage.BatchReader;
+import io.runflat.storage.ProducerLookup;
 
 /**
  * Reads a replica's committed batches from any copy: its log, a peer or the object store. Unless only a replica that is
@@ -15,4 +16,10 @@ public interface FailoverReader extends BatchReader {
      * replicas that are not admitted, and declares a loss.
      */
     void requestBackfill(long offset);
+
+    /**
+     * Asks the other ISR members to complete {@code lookup}, unless an earlier request is open. {@code onResponse} runs
+     * when that ends, possibly inline. Returns false if none could answer recently.
+     */
+    boolean requestProducerRow(ProducerLookup lookup, Runnable onResponse);
 }

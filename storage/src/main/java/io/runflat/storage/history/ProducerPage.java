@@ -51,7 +51,7 @@ public record ProducerPage(long firstProducerId, long lastProducerId, long endOf
     }
 
     /** {@code input} may come from a peer. */
-    static ProducerPage decodePage(ByteBuf input) {
+    public static ProducerPage decodePage(ByteBuf input) {
         checkFormat(
                 input.isReadable(DESCRIPTOR_BYTES), "Producer page is truncated: sizeBytes=%s", input.readableBytes());
         long firstId = input.readLong();

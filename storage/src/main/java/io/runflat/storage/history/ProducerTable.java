@@ -5,9 +5,12 @@ import static io.runflat.storage.history.RowArray.PRODUCER_ID;
 import static io.runflat.storage.history.RowArray.RING_SIZE;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RangeChecksum;
 import io.runflat.common.RecordBatches;
+import io.runflat.common.TransactionalProducerIds;
 import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.ProducerSummary;
 import io.runflat.storage.RememberedBatch;
@@ -133,6 +136,18 @@ public final class ProducerTable implements ProducerHistory {
         rows.setWord(row, APPEND_TIME, nowMs);
         getRowIndex().put(producerId, row);
         return true;
+    }
+
+    /** See {@link io.runflat.storage.ProducerLookup#encodeRow}. */
+    public byte @Nullable [] encodeRow(long producerId, long endOffset) {
+        if (!containsProducer(producerId)) {
+            boolean mayBeLost = TransactionalProducerIds.isTransactional(producerId)
+                    ? hasForgottenTransactionalProducers()
+                    : findExpiredEndOffset(producerId) > 0;
+            return mayBeLost ? null : new byte[0];
+        }
+        ProducerPage page = ProducerPage.createPage(rows, List.of(findRow(producerId)));
+        return page.endOffset() > endOffset ? null : ByteBufUtil.getBytes(page.encodePage(Unpooled.buffer(), null));
     }
 
     public List<ProducerPage> listPages() {
