@@ -32,6 +32,7 @@ Only the last was built.
 |---|---|
 | Only checkpoints refer to files, so a checkpoint can sync them | A WAL bypass journals a local snapshot. Files are now synced before anything refers to them |
 | Any read error can count as a lost page | Seed 73 of `PRODUCER_EXPIRY` forgot producers after one intermittent error. Pages now use the segments' rule, which fails the directory unless one block is bad |
+| A returning producer can wait for a stalled disk | With short expirations in `SLOW_DISK`, seeds 2028 and 2185 made no progress for 5 s, because such a leader keeps its partitions. A degraded leader now asks an ISR member, which answers only if its own state is exact |
 | The search of the log can be deleted | It is the only protection for the IDs that 0.4.0 has expired, during an upgrade too, and for a lost page. It no longer runs for an evicted producer |
 
 ## Measurements

@@ -10,8 +10,8 @@ final class ProducerTables {
     private ProducerTables() {}
 
     static void evictProducers(TestBroker broker) {
-        ProducerEviction eviction = getTable(broker)
-                .startEviction(Long.MAX_VALUE, broker.getLog().getCommittedOffset(), TransactionTable.EMPTY);
+        ProducerEviction eviction = new ProducerEviction(
+                getTable(broker), Long.MAX_VALUE, broker.getLog().getCommittedOffset(), TransactionTable.EMPTY);
         while (!eviction.isComplete()) {
             ProducerPage page = eviction.findNextPage();
             eviction.evictNextRows(page == null ? new byte[0] : page.content().getUnwrittenBytes());

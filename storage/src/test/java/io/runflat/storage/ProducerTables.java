@@ -15,7 +15,7 @@ final class ProducerTables {
 
     static void evictProducers(
             ProducerTable table, long cutoffMs, long committedOffset, TransactionHistory transactions) {
-        ProducerEviction eviction = table.startEviction(cutoffMs, committedOffset, transactions);
+        ProducerEviction eviction = new ProducerEviction(table, cutoffMs, committedOffset, transactions);
         while (!eviction.isComplete()) {
             ProducerPage page = eviction.findNextPage();
             eviction.evictNextRows(page == null ? new byte[0] : page.content().getUnwrittenBytes());

@@ -104,6 +104,8 @@ final class DataLossFaults {
         boolean hitsAnyFile = cluster.getConfig().toleratesUndetectedLoss() && random.nextBoolean();
         List<Path> files = fileSystem.listFiles().stream()
                 .filter(file -> hitsAnyFile || isSegmentOrIndex(file))
+                // Without its page a producer is forgotten, and the checkers permit none of the consequences.
+                .filter(file -> !file.toString().endsWith(".producers"))
                 .toList();
         if (files.isEmpty()) {
             return;

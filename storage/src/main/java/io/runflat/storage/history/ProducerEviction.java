@@ -3,6 +3,7 @@ package io.runflat.storage.history;
 import static io.runflat.storage.history.RowArray.PRODUCER_ID;
 
 import io.runflat.common.TransactionalProducerIds;
+import io.runflat.storage.TransactionHistory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,10 +25,10 @@ public final class ProducerEviction {
     private final long committedOffset;
     private int nextIndex;
 
-    /** {@code producerIds} ascend. */
-    ProducerEviction(ProducerTable table, long[] producerIds, long cutoffMs, long committedOffset) {
+    /** See {@link ProducerTable#listIdleProducers}. */
+    public ProducerEviction(ProducerTable table, long cutoffMs, long committedOffset, TransactionHistory transactions) {
         this.table = table;
-        this.producerIds = producerIds;
+        this.producerIds = table.listIdleProducers(cutoffMs, committedOffset, transactions);
         this.cutoffMs = cutoffMs;
         this.committedOffset = committedOffset;
     }

@@ -241,10 +241,10 @@ public final class ProducerTable implements ProducerHistory {
     }
 
     /**
-     * Selects the producers whose last append was before {@code cutoffMs} and is below {@code committedOffset}, unless
-     * {@code transactions} still has them. Removes the rows that have no batch.
+     * Returns, in ascending order, the producers whose last append was before {@code cutoffMs} and is below
+     * {@code committedOffset}, unless {@code transactions} still has them. Removes the rows that have no batch.
      */
-    public ProducerEviction startEviction(long cutoffMs, long committedOffset, TransactionHistory transactions) {
+    long[] listIdleProducers(long cutoffMs, long committedOffset, TransactionHistory transactions) {
         LongStream.Builder producerIds = LongStream.builder();
         for (int row = rows.getRowCount() - 1; row >= 0; row--) {
             long producerId = rows.getWord(row, PRODUCER_ID);
@@ -254,7 +254,7 @@ public final class ProducerTable implements ProducerHistory {
                 producerIds.add(producerId);
             }
         }
-        return new ProducerEviction(this, producerIds.build().sorted().toArray(), cutoffMs, committedOffset);
+        return producerIds.build().sorted().toArray();
     }
 
     /** Returns the rows as of the committed offset, without copying them. */

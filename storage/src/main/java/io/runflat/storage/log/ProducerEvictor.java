@@ -1,11 +1,14 @@
 package io.runflat.storage.log;
 
 import io.runflat.common.CodeProbes;
+import io.runflat.common.EventLoop;
 import io.runflat.storage.history.ProducerEviction;
 import io.runflat.storage.history.ProducerPage;
+import io.runflat.storage.io.DirectoryIoStatus;
 import io.runflat.storage.segment.ProducerPageFiles;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,57 +19,65 @@ final class ProducerEvictor {
     private static final byte[] NO_BYTES = {};
     private static final int MAX_LOGS_PER_TASK = 64;
 
-    private record Target(JournaledLog core, long cutoffMs) {}
-
-    private final ShardResources shard;
+    private final DirectoryIoStatus status;
+    private final EventLoop loop;
+    private final ProducerPageLoader pageLoader;
     private final ProducerPageFiles files;
-    private final Queue<Target> targets = new ArrayDeque<>();
+    private final SequencedMap<LogState, Long> cutoffsMsByLog = new LinkedHashMap<>();
 
-    /** For the first target. */
+    /** For the first log. */
     private @Nullable ProducerEviction eviction;
 
     private boolean isStepRunning;
 
-    ProducerEvictor(ShardResources shard) {
-        this.shard = shard;
-        this.files = shard.services.segmentFiles().getProducerPages();
+    ProducerEvictor(DirectoryServices services, EventLoop loop, ProducerPageLoader pageLoader) {
+        this.status = services.context().status();
+        this.loop = loop;
+        this.pageLoader = pageLoader;
+        this.files = services.segmentFiles().getProducerPages();
     }
 
     boolean isIdle() {
-        return targets.isEmpty();
+        return cutoffsMsByLog.isEmpty();
     }
 
-    /** Queues the producers of {@code core} whose last append was before {@code cutoffMs}. */
-    void addLog(JournaledLog core, long cutoffMs) {
-        targets.add(new Target(core, cutoffMs));
+    /** Queues the producers of {@code log} whose last append was before {@code cutoffMs}. */
+    void addLog(LogState log, long cutoffMs) {
+        cutoffsMsByLog.put(log, cutoffMs);
+    }
+
+    void removeLog(LogState log) {
+        if (!isIdle() && cutoffsMsByLog.firstEntry().getKey().equals(log)) {
+            eviction = null;
+        }
+        cutoffsMsByLog.remove(log);
     }
 
     /** Continues until the queue is empty or the disk cannot take more. Called on each tick. */
     void resumeEviction() {
-        if (shard.services.context().status().isFull()) {
+        if (status.isFull() || status.isStopped()) {
             return;
         }
         files.startWriting();
         if (isStepRunning || files.hasBacklog()) {
             return;
         }
-        for (int logCount = 0; !targets.isEmpty(); logCount++) {
-            Target target = targets.element();
-            LogState log = target.core().state;
+        for (int logCount = 0; !isIdle(); logCount++) {
+            Map.Entry<LogState, Long> entry = cutoffsMsByLog.firstEntry();
+            LogState log = entry.getKey();
             if (logCount == MAX_LOGS_PER_TASK) {
                 scheduleStep();
                 return;
             }
             if (eviction == null) {
-                eviction = log.producers.startEviction(
-                        target.cutoffMs(), log.tail.getCommittedOffset(), log.getTransactionHistory());
+                eviction = new ProducerEviction(
+                        log.producers, entry.getValue(), log.tail.getCommittedOffset(), log.getTransactionHistory());
             }
-            if (!target.core().isClosed() && !eviction.isComplete()) {
+            if (!eviction.isComplete()) {
                 evictNextRows(log, eviction);
                 return;
             }
-            eviction = null;
-            targets.remove();
+            removeLog(log);
         }
     }
 
@@ -78,7 +89,7 @@ final class ProducerEvictor {
             return;
         }
         isStepRunning = true;
-        shard.pageLoader.loadPage(log, page, bytes -> {
+        pageLoader.loadPage(log, page, bytes -> {
             if (bytes != null && page.equals(current.findNextPage())) {
                 writePages(current, bytes);
             }
@@ -93,7 +104,7 @@ final class ProducerEvictor {
 
     private void scheduleStep() {
         isStepRunning = true;
-        shard.loop.scheduleNanos(0, this::finishStep);
+        loop.scheduleNanos(0, this::finishStep);
     }
 
     private void finishStep() {

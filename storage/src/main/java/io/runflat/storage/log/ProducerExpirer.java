@@ -2,10 +2,12 @@ package io.runflat.storage.log;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.TopicId;
-import java.util.Collection;
+import io.runflat.storage.io.DirectoryContext;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.StreamSupport;
 
 /**
  * Reports the producer rows of one shard's logs to the {@link ProducerQuota}, and evicts those of idle producers. Owned
@@ -30,7 +32,8 @@ final class ProducerExpirer {
 
     private final long timeoutMs;
     private final long earlyTimeoutMs;
-    private final ShardResources shard;
+    private final DirectoryContext context;
+    private final int shardCount;
     private final ProducerQuota quota;
     private final ProducerEvictor evictor;
     private Map<TopicId, Long> publishedCounts = new HashMap<>();
@@ -38,25 +41,26 @@ final class ProducerExpirer {
     private long lastEarlyExpirationMs;
     private long lastCheckMs;
 
-    ProducerExpirer(ShardResources shard) {
-        this.shard = shard;
-        this.timeoutMs = shard.config.timing().producerExpirationMs();
+    ProducerExpirer(DirectoryServices services, ProducerEvictor evictor, int shardCount, long nowMs) {
+        this.context = services.context();
+        this.shardCount = shardCount;
+        this.timeoutMs = context.config().timing().producerExpirationMs();
         this.earlyTimeoutMs = Math.min(timeoutMs, EARLY_EXPIRATION_MS);
-        this.quota = shard.services.producerQuota();
-        this.evictor = new ProducerEvictor(shard);
-        this.lastExpirationMs = shard.getTickTimeMs();
+        this.quota = services.producerQuota();
+        this.evictor = evictor;
+        this.lastExpirationMs = nowMs;
         this.lastEarlyExpirationMs = lastExpirationMs;
         this.lastCheckMs = lastExpirationMs;
     }
 
-    void expireIfDue(Collection<WalBackedLog> logs, long nowMs) {
+    void expireIfDue(Iterable<LogState> logs, long nowMs) {
         if (nowMs - lastCheckMs >= earlyTimeoutMs / CHECKS_PER_TIMEOUT) {
             lastCheckMs = nowMs;
             double inheritedRowFactor = quota.getInheritedRowFactor();
-            for (WalBackedLog log : logs) {
-                log.state.producers.expireInheritedRows(nowMs - EARLY_EXPIRATION_MS, inheritedRowFactor);
-                if (log.state.transactions != null) {
-                    log.state.transactions.expireProducers(nowMs - EARLY_EXPIRATION_MS);
+            for (LogState log : logs) {
+                log.producers.expireInheritedRows(nowMs - EARLY_EXPIRATION_MS, inheritedRowFactor);
+                if (log.transactions != null) {
+                    log.transactions.expireProducers(nowMs - EARLY_EXPIRATION_MS);
                 }
             }
             if (evictor.isIdle()) {
@@ -66,20 +70,20 @@ final class ProducerExpirer {
         evictor.resumeEviction();
     }
 
-    private void queueEvictions(Collection<WalBackedLog> logs, long nowMs) {
+    private void queueEvictions(Iterable<LogState> logs, long nowMs) {
         // An evicted producer needs a disk read to continue, so rows stay while they take little memory.
         boolean isDue = nowMs - lastExpirationMs >= timeoutMs / EVICTIONS_PER_TIMEOUT && !quota.canRetainExpiredRows();
         boolean isEarlyDue = nowMs - lastEarlyExpirationMs >= earlyTimeoutMs / EVICTIONS_PER_TIMEOUT;
         if (isDue) {
             lastExpirationMs = nowMs;
         }
-        for (WalBackedLog log : logs) {
-            if (isEarlyDue && quota.isNearLimit(log.getPartitionId().topicId())) {
+        for (LogState log : logs) {
+            if (isEarlyDue && quota.isNearLimit(log.partitionId.topicId())) {
                 CodeProbes.recordHit("storage.early_producer_expiration");
                 lastEarlyExpirationMs = nowMs;
-                evictor.addLog(log.core, nowMs - earlyTimeoutMs);
+                evictor.addLog(log, nowMs - earlyTimeoutMs);
             } else if (isDue) {
-                evictor.addLog(log.core, nowMs - timeoutMs);
+                evictor.addLog(log, nowMs - timeoutMs);
             }
         }
         if (isEarlyDue) {
@@ -87,16 +91,21 @@ final class ProducerExpirer {
         }
     }
 
-    private void limitPages(Collection<WalBackedLog> logs) {
-        long volumeBytes = shard.services.context().status().getVolumeSpace().totalBytes();
-        int shardCount = shard.memory.getBudget().getShardCount();
-        long maxPageCount = shard.config.memory().maxProducerCount() / TOPIC_ROWS_PER_PAGE / shardCount;
+    private void limitPages(Iterable<LogState> logs) {
+        long volumeBytes = context.status().getVolumeSpace().totalBytes();
+        List<LogState> allLogs = StreamSupport.stream(logs.spliterator(), false).toList();
+        long maxPageCount = context.config().memory().maxProducerCount() / TOPIC_ROWS_PER_PAGE / shardCount;
         if (volumeBytes > 0) {
             new ProducerPageLimit(
-                            Math.max(maxPageCount, logs.size()),
+                            Math.max(maxPageCount, allLogs.size()),
                             Math.max(MIN_PAGE_BYTES, volumeBytes / VOLUME_DIVISOR / shardCount))
-                    .applyLimit(logs.stream().map(log -> log.state).toList());
+                    .applyLimit(allLogs);
         }
+    }
+
+    /** For a log that is deleted. */
+    void removeLog(LogState log) {
+        evictor.removeLog(log);
     }
 
     /** Charges a new row at once, so that a burst of producers stops at the limit. */

@@ -106,6 +106,7 @@ public final class ShardLogStore implements LogStore {
     @Override
     public void deleteLog(PartitionLog log) {
         if (log instanceof WalBackedLog owned && logs.remove(owned.getPartitionId(), owned) && !owned.core.isClosed()) {
+            shard.producerExpirer.removeLog(owned.state);
             owned.deleteData();
         }
     }
@@ -285,7 +286,7 @@ public final class ShardLogStore implements LogStore {
             areSummariesDue = true;
         }
         areSummariesDue = areSummariesDue && abortSummarizer.summarizeEntries(logs.values());
-        shard.producerExpirer.expireIfDue(logs.values(), shard.getTickTimeMs());
+        shard.producerExpirer.expireIfDue(this::iterateStates, shard.getTickTimeMs());
     }
 
     private void applyRetention(List<WalBackedLog> slice) {

@@ -36,8 +36,12 @@ final class ShardResources {
         this.memory = memory;
         this.submitter = new WalSubmitter(loop, services.walWriter());
         updateTickTime();
-        this.producerExpirer = new ProducerExpirer(this);
         this.pageLoader = new ProducerPageLoader(services, loop);
+        this.producerExpirer = new ProducerExpirer(
+                services,
+                new ProducerEvictor(services, loop, pageLoader),
+                memory.getBudget().getShardCount(),
+                tickTimeMs);
     }
 
     /** Thread-safe. */

@@ -25,6 +25,22 @@ import org.slf4j.LoggerFactory;
  * WAL entry refers to it, and is deleted after a checkpoint that does not list it. Thread-safe, except where noted.
  */
 public final class ProducerPageFiles {
+    /** The directory that these files share with the segments. Owned by the background loop. */
+    interface Directory {
+        /** Thread-safe. */
+        Path getDirectory();
+
+        long createFileId();
+
+        void recordUnsyncedFile(Path path);
+
+        void syncFiles(List<Path> paths) throws IOException;
+
+        void syncDirectory() throws IOException;
+
+        void deleteFiles(List<Path> paths);
+    }
+
     static final String SUFFIX = ".producers";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ProducerPageFiles.class);
@@ -36,7 +52,7 @@ public final class ProducerPageFiles {
     private static final int MAX_PAGES_PER_TASK = 16;
 
     private final DirectoryContext context;
-    private final SegmentFiles segmentFiles;
+    private final Directory segmentFiles;
     private final Queue<PageContent> unwrittenPages = new ArrayDeque<>();
     private final List<Runnable> backlogListeners = new ArrayList<>();
     private long unwrittenBytes;
@@ -46,7 +62,7 @@ public final class ProducerPageFiles {
     private final Set<Long> fileIds = new HashSet<>();
     private long uncheckedBytes;
 
-    ProducerPageFiles(DirectoryContext context, SegmentFiles segmentFiles) {
+    ProducerPageFiles(DirectoryContext context, Directory segmentFiles) {
         this.context = context;
         this.segmentFiles = segmentFiles;
         var _ = context.status().getFailure().whenComplete((_, _) -> notifyBacklogListeners());
@@ -223,6 +239,6 @@ public final class ProducerPageFiles {
     }
 
     private Path getPath(long fileId) {
-        return context.path().resolve(SegmentFiles.DIRECTORY_NAME).resolve("evicted_%016x%s".formatted(fileId, SUFFIX));
+        return segmentFiles.getDirectory().resolve("evicted_%016x%s".formatted(fileId, SUFFIX));
     }
 }

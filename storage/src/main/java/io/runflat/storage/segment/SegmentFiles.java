@@ -25,7 +25,7 @@ import org.agrona.collections.LongHashSet;
  * Names, syncs and deletes the files of all segments. They share one directory, so one directory sync per checkpoint
  * covers them. Owned by the background loop, except where noted.
  */
-public final class SegmentFiles {
+public final class SegmentFiles implements ProducerPageFiles.Directory {
     public static final String DIRECTORY_NAME = "segments";
 
     private static final List<String> SUFFIXES =
@@ -54,8 +54,14 @@ public final class SegmentFiles {
         return producerPages;
     }
 
+    @Override
+    public Path getDirectory() {
+        return getDirectory(context);
+    }
+
     /** Thread-safe. */
-    long createFileId() {
+    @Override
+    public long createFileId() {
         return nextSegmentId.getAndIncrement();
     }
 
@@ -107,7 +113,8 @@ public final class SegmentFiles {
         recordUnsyncedFile(getDataPath(context, segment));
     }
 
-    void recordUnsyncedFile(Path path) {
+    @Override
+    public void recordUnsyncedFile(Path path) {
         unsyncedFiles.add(path);
     }
 
@@ -116,6 +123,7 @@ public final class SegmentFiles {
     }
 
     /** Skips a file that was deleted meanwhile. */
+    @Override
     public void syncFiles(List<Path> paths) throws IOException {
         for (Path path : paths) {
             if (unsyncedFiles.remove(path)) {
@@ -157,6 +165,7 @@ public final class SegmentFiles {
         return sharedFiles.getUnsortedSegments().containsSegment(segment);
     }
 
+    @Override
     public void syncDirectory() throws IOException {
         context.fileSystem().syncDirectory(getDirectory(context));
     }
@@ -233,6 +242,7 @@ public final class SegmentFiles {
     }
 
     /** Deletes one file per task, so that other background work interleaves. Recovery repeats a lost deletion. */
+    @Override
     public void deleteFiles(List<Path> paths) {
         if (filesToDelete.isEmpty() && !paths.isEmpty()) {
             context.background().submitTask(0, this::deleteNextFile);
