@@ -1,5 +1,7 @@
 package io.runflat.controller;
 
+import io.runflat.control.protocol.AlterReassignmentsRequest;
+
 import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,6 +61,17 @@ class RecoveredLeaderTest extends SubstituteFixture {
                         .filter(partition -> partition.leaderEpoch() > 0)
                         .count())
                 .isZero();
+    }
+
+    @Test
+    void leaderStaysDuringAReassignmentThatRetainsIt() {
+        startCluster(5);
+        cluster.send(new AlterReassignmentsRequest(
+                List.of(new AlterReassignmentsRequest.Reassignment(partitionId, List.of(1, 2, 5))), true));
+        setLeaderHealth(DirectoryHealth.DEGRADED);
+
+        assertThat(getPartition().targetReplicas()).isNotEmpty();
+        assertThat(getPartition().leaderEpoch()).isZero();
     }
 
     private void setLeaderHealth(DirectoryHealth health) {

@@ -430,11 +430,11 @@ public record PartitionInfo(
     /**
      * Returns whether only the leader's degraded disk calls for a handover, or the absent ranges that such a disk
      * leaves. The leader then chooses its time, because a move can reorder the batches of producers without
-     * idempotence.
+     * idempotence. A reassignment that drops the leader ends that once its targets are ready.
      */
     public boolean isHandoverDeferrable(BrokerInfo leaderInfo) {
         ReplicaCondition condition = ReplicaCondition.evaluateReplica(leaderInfo, getDirectoryId(leader));
-        return targetReplicas.isEmpty()
+        return !(getRemovingReplicas().contains(getSlot(leader)) && areTargetsReady())
                 && leaderInfo.impairment() == null
                 && (condition == ReplicaCondition.DEGRADED
                         || (condition == ReplicaCondition.HEALTHY && !isComplete(leader) && shouldBackfill(leader)));

@@ -211,12 +211,39 @@ class DeferredHandoverTest {
     }
 
     @Test
-    @ExpectedToFail(value = "slow-disk-moves-leader-after-15-s", withExceptions = AssertionError.class)
     void stallWithoutEnoughFollowersDoesNotReorderADelayedBatch() {
         fillMemory();
         cluster.getBroker(3).reportedHealth = DirectoryHealth.DEGRADED;
         cluster.publishImage();
         assertDelayedBatchKeepsItsOrder();
+    }
+
+    @Test
+    void stallDuringAReassignmentDoesNotReorderADelayedBatch() {
+        cluster.replicas = List.of(1, 2, 3, 4);
+        cluster.targetReplicas = List.of(1, 2, 4);
+        cluster.addingReplicas = List.of(4);
+        cluster.publishImage();
+        fillMemory();
+        assertDelayedBatchKeepsItsOrder();
+    }
+
+    @Test
+    void leaderHandsOverOnceAReassignmentCanDropIt() {
+        cluster.targetReplicas = List.of(2, 3);
+        cluster.publishImage();
+
+        assertHandoverWithin(500);
+    }
+
+    @Test
+    @ExpectedToFail(value = "slow-disk-moves-leader-after-15-s", withExceptions = AssertionError.class)
+    void stallWithOneFollowerDoesNotMoveTheLeader() {
+        cluster.replicas = List.of(1, 2);
+        cluster.commitIsr(1, 2);
+        leader.appendFromClient(1, CONNECTION_ID);
+
+        assertNoHandoverFor(16_000);
     }
 
     /** The client has delayed its first batch, as during a re-authentication, and sends the second to the leader. */

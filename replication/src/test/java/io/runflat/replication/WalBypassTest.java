@@ -141,6 +141,16 @@ class WalBypassTest {
     }
 
     @Test
+    void bypassContinuesInAReassignmentWhoseOtherTargetsCanCommit() {
+        dropBatches();
+        cluster.targetReplicas = List.of(1, 3, 2);
+        cluster.publishImage();
+        commitBatches(BATCH_COUNT);
+
+        assertThat(leader.getLog().getBypass().isActive()).isTrue();
+    }
+
+    @Test
     void reassignmentEndsTheBypass() {
         dropBatches();
         cluster.targetReplicas = List.of(1, 2);

@@ -25,6 +25,9 @@ final class Handover {
      */
     private static final long MAX_BLOCKED_MS = 15_000;
 
+    /** See {@link WalBypassPolicy#toggleDegradedDisks}. Both choices are tried within {@link #MAX_BLOCKED_MS}. */
+    private static final long TOGGLE_INTERVAL_MS = 5_000;
+
     /**
      * The controller does not end a deferrable handover, so the leader stops waiting for uncommitted batches itself.
      */
@@ -46,6 +49,7 @@ final class Handover {
     private boolean deferred;
     private long drainStartMs;
     private long lastProgressMs;
+    private long lastToggleMs;
     private long lastCommittedOffset;
 
     Handover(ReplicaState replica, WalBypassPolicy bypassPolicy, ProposalBatcher batcher) {
@@ -74,6 +78,10 @@ final class Handover {
             if (isNewRequest || hasProgress) {
                 lastProgressMs = nowMs;
                 lastCommittedOffset = replica.getLog().getCommittedOffset();
+            }
+            if (nowMs - Math.max(lastProgressMs, lastToggleMs) >= TOGGLE_INTERVAL_MS) {
+                lastToggleMs = nowMs;
+                bypassPolicy.toggleDegradedDisks();
             }
             // The controller withdraws the request when the disk has recovered, possibly in a later image.
             deferred = (isDeferrable() || (deferred && isLeaderHealthy()))

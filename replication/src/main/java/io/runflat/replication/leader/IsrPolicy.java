@@ -101,10 +101,13 @@ final class IsrPolicy {
                 >= replica.getInfo().minInsyncReplicas();
     }
 
-    /** Returns whether enough followers have healthy disks to commit while the leader stores nothing. */
-    boolean canCommitWithoutLeader() {
-        return countFollowers(follower -> isWritable(follower) && !hasDegradedDirectory(follower))
-                >= replica.getInfo().getRequiredCopyCount();
+    /** Returns whether enough followers can commit while the leader stores nothing, also among a reassignment's targets. */
+    boolean canCommitWithoutLeader(boolean countsDegradedDisks) {
+        Predicate<ReplicaProgress> canStore =
+                follower -> isWritable(follower) && (countsDegradedDisks || !hasDegradedDirectory(follower));
+        return countFollowers(canStore) >= replica.getInfo().getRequiredCopyCount()
+                && countFollowers(canStore.and(follower -> follower.reassignmentTarget))
+                        >= replicaSet.getTargetCopyCount();
     }
 
     /**

@@ -34,6 +34,10 @@ final class ReplicaSet {
         return replicas;
     }
 
+    int getTargetCopyCount() {
+        return targetCopyCount;
+    }
+
     @Nullable
     ReplicaProgress findReplica(int brokerId) {
         for (int i = 0; i < replicas.size(); i++) {

@@ -12,8 +12,8 @@ import io.runflat.storage.WalBypass;
  * <p>A bypass starts only once the memory is short, since it leaves one copy less until the backfill.
  *
  * <ul>
- *   <li>Start, when a batch finds no memory, the directory is degraded, k followers in the ISR have healthy disks, and
- *       no reassignment runs. Never in the offsets topic. New batches stay out of the WAL and use the memory reserve.
+ *   <li>Start, when a batch finds no memory, the directory is degraded, and followers in the ISR with healthy disks
+ *       can commit alone; see {@link #toggleDegradedDisks}. Never in the offsets topic. New batches stay out of the WAL and use the memory reserve.
  *       The leader proposes to record itself as incomplete.
  *   <li>Drop, when the metadata has that record. Each buffer of committed batches becomes an absent range. The cold
  *       cache keeps it for consumers near the log end. Buffers that still receive appends stay, within an eighth of the
@@ -40,6 +40,7 @@ final class WalBypassPolicy {
     private final ReplicaProgress self;
     private final IsrPolicy isrPolicy;
     private final IsrProposer proposer;
+    private boolean reliesOnDegradedDisks;
 
     WalBypassPolicy(ReplicaState replica, ReplicaProgress self, IsrPolicy isrPolicy, IsrProposer proposer) {
         this.replica = replica;
@@ -54,6 +55,14 @@ final class WalBypassPolicy {
         return replica.getStore().hasCapacity(sizeBytes) || (isPossible() && bypass.hasCapacity(sizeBytes));
     }
 
+    /**
+     * Called when nothing has committed for long. No health shows which of two degraded disks still works, so this
+     * alternates between the leader's and a follower's.
+     */
+    void toggleDegradedDisks() {
+        reliesOnDegradedDisks = !reliesOnDegradedDisks;
+    }
+
     /** Returns whether a bypass has started in this call. */
     boolean startIfPossible() {
         if (bypass.isActive() || !isPossible()) {
@@ -66,6 +75,7 @@ final class WalBypassPolicy {
 
     /** Called on each tick and after each change of the partition. Returns whether a bypass is active. */
     boolean updateState() {
+        reliesOnDegradedDisks &= replica.hasDegradedDirectory();
         if (!bypass.isActive()) {
             return false;
         }
@@ -80,14 +90,10 @@ final class WalBypassPolicy {
         return true;
     }
 
-    /**
-     * A reassignment can need this replica's copy for commits. Replicas of the offsets topic build the groups' state
-     * from every record.
-     */
+    /** Replicas of the offsets topic build the groups' state from every record. */
     private boolean isPossible() {
         return replica.getDirectory().getHealth() == DirectoryHealth.DEGRADED
-                && replica.getInfo().targetReplicas().isEmpty()
                 && !replica.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)
-                && isrPolicy.canCommitWithoutLeader();
+                && isrPolicy.canCommitWithoutLeader(reliesOnDegradedDisks);
     }
 }
