@@ -1,6 +1,6 @@
 package io.runflat.replication;
 
-/** Whether a broker that does not lead a partition forwards a client's batches that have no producer ID. */
+/** Whether a broker that has recently led a partition forwards a client's batches that have no producer ID. */
 public enum ForwardingPolicy {
     /** The client awaits no response. */
     NEVER,

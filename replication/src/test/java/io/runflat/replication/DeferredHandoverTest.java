@@ -246,6 +246,14 @@ class DeferredHandoverTest {
         assertNoHandoverFor(16_000);
     }
 
+    @Test
+    @ExpectedToFail(value = "slow-disk-moves-leader-without-a-producer", withExceptions = AssertionError.class)
+    void slowDiskDoesNotMoveTheLeaderOfAFutureProducer() {
+        leader.getClient(CONNECTION_ID).markClosed();
+
+        assertNoHandoverFor(1_000);
+    }
+
     /** The client has delayed its first batch, as during a re-authentication, and sends the second to the leader. */
     private void assertDelayedBatchKeepsItsOrder() {
         cluster.scheduler.runForMs(16_000);
