@@ -1,13 +1,12 @@
 package io.runflat.controller;
 
-import io.runflat.control.protocol.AlterReassignmentsRequest;
-
 import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.control.protocol.AlterReassignmentsRequest;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.metadata.Substitute.Role;
 import java.util.List;

@@ -9,9 +9,9 @@
  * deduplicated by its content.
  *
  * <ul>
- *   <li>Which clients: The Java client, kafka-python and librdkafka on any broker that has led the partition within 10 minutes. Others only on a connection that was
- *       open while that broker led. Nothing is forwarded with {@code acks=0}, or between brokers of which one has
- *       protocol version 3.
+ *   <li>Which clients: The Java client, kafka-python and librdkafka on any broker that has led the partition within 10
+ *       minutes. Others only on a connection that was open while that broker led. Nothing is forwarded with
+ *       {@code acks=0}, or between brokers of which one has protocol version 3.
  *   <li>Order: The leader appends a batch only after its predecessor, so a failure leaves no gap.
  *   <li>An election before the commit: The next leader recognizes the batch by its position. If that is unknown or
  *       ambiguous, the batch fails.
@@ -26,12 +26,12 @@
  *   <li>A client that has given up: A batch is not forwarded if its connection closes within 20 ms, or its request has
  *       timed out. Nor is it if the broker was paused for over 1 s shortly before, or if the request may have waited
  *       unread for its timeout and the broker has not held it as leader.
- *   <li>A retry that arrives first: The leader accepts a forwarded batch only if it arrives within 1 s of its last answer to the
- *       forwarder's probe, and not after the same batch from the Java client or kafka-python.
+ *   <li>A retry that arrives first: The leader accepts a forwarded batch only if it arrives within 1 s of its last
+ *       answer to the forwarder's probe, and not after the same batch from the Java client or kafka-python.
  *   <li>ACLs: The leader rejects a batch that was authorized before its latest ACL change.
- *   <li>A new batch that could overtake one in transit: See {@link io.runflat.replication.admission.HandoverBarrier}.
- *       A broker of protocol version 4 names no ingress epoch and no former leaders. Its successor flushes it and
- *       fences all others.
+ *   <li>A new batch that could overtake one in transit: See {@link io.runflat.replication.admission.HandoverBarrier}. A
+ *       broker of protocol version 4 names no ingress epoch and no former leaders. Its successor flushes it and fences
+ *       all others.
  *   <li>The forwarder is elected again: It holds a connection's batches of the partition until it has answered those
  *       that it is forwarding.
  *   <li>A failure: The batch and its successors get {@code NOT_LEADER_OR_FOLLOWER}, or {@code REQUEST_TIMED_OUT} if

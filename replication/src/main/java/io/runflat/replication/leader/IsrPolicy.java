@@ -101,7 +101,9 @@ final class IsrPolicy {
                 >= replica.getInfo().minInsyncReplicas();
     }
 
-    /** Returns whether enough followers can commit while the leader stores nothing, also among a reassignment's targets. */
+    /**
+     * Returns whether enough followers can commit while the leader stores nothing, also among a reassignment's targets.
+     */
     boolean canCommitWithoutLeader(boolean countsDegradedDisks) {
         Predicate<ReplicaProgress> canStore =
                 follower -> isWritable(follower) && (countsDegradedDisks || !hasDegradedDirectory(follower));

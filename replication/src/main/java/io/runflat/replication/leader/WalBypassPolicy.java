@@ -12,9 +12,9 @@ import io.runflat.storage.WalBypass;
  * <p>A bypass starts only once the memory is short, since it leaves one copy less until the backfill.
  *
  * <ul>
- *   <li>Start, when a batch finds no memory, the directory is degraded, and followers in the ISR with healthy disks
- *       can commit alone; see {@link #toggleDegradedDisks}. Never in the offsets topic. New batches stay out of the WAL and use the memory reserve.
- *       The leader proposes to record itself as incomplete.
+ *   <li>Start, when a batch finds no memory, the directory is degraded, and followers in the ISR with healthy disks can
+ *       commit alone; see {@link #toggleDegradedDisks}. Never in the offsets topic. New batches stay out of the WAL and
+ *       use the memory reserve. The leader proposes to record itself as incomplete.
  *   <li>Drop, when the metadata has that record. Each buffer of committed batches becomes an absent range. The cold
  *       cache keeps it for consumers near the log end. Buffers that still receive appends stay, within an eighth of the
  *       budget.
