@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unknown producer may start above sequence 0 only if the partition can have lost its state. */
 class UnknownProducerTest {
@@ -75,6 +76,17 @@ class UnknownProducerTest {
         cluster.electLeader(1, List.of(1, 2, 3));
 
         assertThat(sendRepeatedly(NEXT_PRODUCER_ID, 7)).isEqualTo(PartitionError.NONE);
+    }
+
+    /** This ID was allocated long after the election, so its producer has lost no batch. */
+    @Test
+    @ExpectedToFail(value = "A forced election records no producer ID", withExceptions = AssertionError.class)
+    void secondBatchOfALaterProducerIsNotStoredWithoutTheFirstAfterAForcedElection() {
+        setCreation(new TopicCreation(0, /* hasPredecessor= */ false, NEXT_PRODUCER_ID));
+        cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
+        cluster.electLeader(1, List.of(1, 2, 3));
+
+        assertThat(sendRepeatedly(NEXT_PRODUCER_ID + 1_000_000, 1)).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
     }
 
     @Test

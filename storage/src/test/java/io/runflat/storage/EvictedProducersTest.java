@@ -118,6 +118,30 @@ final class EvictedProducersTest {
         assertRows(log, 0);
     }
 
+    /** The limit is one page, so two may stay while their batches are retained. */
+    @Test
+    void pagesBeyondTheLimitAreForgottenFirstIfTheirBatchesAreDeleted() {
+        appendProducers(0);
+        waitForEviction(log);
+        forceCheckpoints();
+        storage.getStore(2).deleteLog(storage.findLog(2));
+        int pageCount = listPages(log).size();
+        assertThat(pageCount).isGreaterThan(2);
+        storage.closeDirectory();
+        storage.config = storage.config.withMaxProducerCount(8);
+        PartitionLog limited = storage.startDirectory().findLog(0);
+
+        storage.scheduler.runForMs(EXPIRATION_MS);
+        assertThat(listPages(limited)).hasSize(2);
+
+        limited.advanceStartOffset(limited.getEndOffset(), () -> {});
+        storage.scheduler.runForMs(EXPIRATION_MS);
+        assertThat(listPages(limited)).hasSize(1);
+        ProducerHistory history = limited.getProducerHistory();
+        assertThat(LongStream.range(0, PRODUCER_COUNT).map(EvictedProducersTest::getProducerId))
+                .allMatch(id -> history.mayHaveEvictedBatches(id) || history.findExpiredEndOffset(id) > 0);
+    }
+
     private static SimulatedStorage startStorage() {
         SimulatedStorage storage = new SimulatedStorage(1);
         StorageConfig.Timing timing = storage.config.timing();
