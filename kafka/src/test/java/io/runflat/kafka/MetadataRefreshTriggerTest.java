@@ -156,6 +156,28 @@ class MetadataRefreshTriggerTest {
         assertThat(client.isClosedWithin(10_000)).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "librdkafka, true, false, true",
+        "librdkafka, false, false, false",
+        "librdkafka, true, true, false",
+        "apache-kafka-java, true, false, false"
+    })
+    void closesAnUnusedConnectionOnceAfterAFailover(
+            String softwareName, boolean isFenced, boolean isUsed, boolean isClosed) {
+        moveCoordinator();
+        broker.setFenced(3, isFenced);
+        sendSoftwareName(softwareName);
+        if (isUsed) {
+            endTransaction();
+        }
+        assertThat(client.isClosedWithin(3_200)).isEqualTo(isClosed);
+
+        client = broker.connectClient();
+        sendSoftwareName(softwareName);
+        assertThat(client.isClosedWithin(10_000)).isFalse();
+    }
+
     private void addOffsets() {
         client.callApi(new AddOffsetsToTxnRequestData(), 0, AddOffsetsToTxnResponseData.class);
     }

@@ -1,5 +1,6 @@
 package io.runflat.kafka.connection;
 
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
@@ -15,6 +16,11 @@ import java.util.UUID;
 public final class CoordinatorEpochs {
     private static final int MAX_ENTRY_COUNT = 100_000;
 
+    /**
+     * Shorter than the idle timeout of {@link CoordinatorLookupTrigger}, so a closed connection's replacement stays.
+     */
+    private static final long FAILOVER_PERIOD_MS = 2_000;
+
     /** A producer's last AddOffsetsToTxn, which an EndTxn or the addition of another group confirms. */
     private record Addition(UUID groupKey, long epoch) {}
 
@@ -26,6 +32,20 @@ public final class CoordinatorEpochs {
 
     private final SequencedMap<UUID, Addition> additionsByProducerKey =
             new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+
+    private long handshakeEpoch;
+    private long failoverEndMs = Long.MIN_VALUE;
+
+    /** Returns whether a broker is fenced, and this handshake is among the first since a coordinator has moved. */
+    synchronized boolean recordHandshake(ClusterImage image, long nowMs) {
+        long epoch = computeEpoch(image);
+        // Another shard may have an older image.
+        if (epoch > handshakeEpoch) {
+            handshakeEpoch = epoch;
+            failoverEndMs = nowMs + FAILOVER_PERIOD_MS;
+        }
+        return nowMs < failoverEndMs && image.brokers().values().stream().anyMatch(BrokerInfo::fenced);
+    }
 
     synchronized void recordNewProducer(UUID producerKey, ClusterImage image) {
         putEntry(confirmedEpochs, producerKey, computeEpoch(image));

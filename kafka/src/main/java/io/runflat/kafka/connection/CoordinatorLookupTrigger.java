@@ -5,8 +5,11 @@ import io.runflat.kafka.protocol.ClientSoftware;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * a state change of one of its connections makes it look for the new one. So after a coordinator has moved, this closes
  * a connection that stays idle between AddOffsetsToTxn and EndTxn. The transaction stays open. Owned by the
  * connection's loop.
+ *
+ * <p>If the transaction's coordinator fails meanwhile, the connection to its successor carries no request. So this also
+ * closes a connection that is opened just after a failover, and stays unused.
  */
 final class CoordinatorLookupTrigger {
     /** librdkafka looks up a group's coordinator again only a second after its previous attempt. */
@@ -28,6 +34,11 @@ final class CoordinatorLookupTrigger {
     /** The producer that has sent AddOffsetsToTxn since its last EndTxn. */
     private @Nullable UUID waitingProducerKey;
 
+    /** Whether the connection has carried a request beyond its handshake. */
+    private boolean isUsed;
+
+    private boolean followsFailover;
+
     CoordinatorLookupTrigger(ClientConnection connection, ResponseQueue responses) {
         this.connection = connection;
         this.responses = responses;
@@ -36,6 +47,9 @@ final class CoordinatorLookupTrigger {
 
     void recordRequest(ApiMessage request) {
         cancelIdleTask();
+        isUsed |= !(request instanceof ApiVersionsRequestData
+                || request instanceof SaslHandshakeRequestData
+                || request instanceof SaslAuthenticateRequestData);
         switch (request) {
             case InitProducerIdRequestData init
             when init.transactionalId() != null && init.producerId() < 0 && isLibrdkafka() ->
@@ -59,19 +73,26 @@ final class CoordinatorLookupTrigger {
     }
 
     void restartIdleTimeout() {
-        UUID producerKey = waitingProducerKey;
-        if (producerKey != null && connection.getChannel().isOpen()) {
+        followsFailover = !isUsed
+                && isLibrdkafka()
+                && (followsFailover
+                        || epochs.recordHandshake(
+                                connection.getShard().getImage(),
+                                connection.getShard().getLoop().getClock().getMonotonicMs()));
+        if ((waitingProducerKey != null || followsFailover)
+                && connection.getChannel().isOpen()) {
             cancelIdleTask();
-            idleTask = connection.getShard().getLoop().scheduleMs(IDLE_TIMEOUT_MS, () -> closeIfMoved(producerKey));
+            idleTask = connection.getShard().getLoop().scheduleMs(IDLE_TIMEOUT_MS, this::closeIfMoved);
         }
     }
 
-    private void closeIfMoved(UUID producerKey) {
-        if (responses.isEmpty()
-                && connection.getChannel().isOpen()
-                && epochs.hasCoordinatorMoved(producerKey, connection.getShard().getImage())) {
-            connection.closeChannel(
-                    "no EndTxn has followed AddOffsetsToTxn, so librdkafka may wait for a former coordinator");
+    private void closeIfMoved() {
+        boolean mayWait = followsFailover
+                || (waitingProducerKey != null
+                        && epochs.hasCoordinatorMoved(
+                                waitingProducerKey, connection.getShard().getImage()));
+        if (mayWait && responses.isEmpty() && connection.getChannel().isOpen()) {
+            connection.closeChannel("a coordinator has moved, and librdkafka may wait for the former one");
         } else {
             restartIdleTimeout();
         }
