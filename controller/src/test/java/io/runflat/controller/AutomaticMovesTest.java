@@ -2,6 +2,7 @@ package io.runflat.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.DirectoryHealth;
 import io.runflat.metadata.BalancerMode;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
@@ -102,6 +103,32 @@ class AutomaticMovesTest {
 
         assertThat(storage.countReplicas(1)).isEqualTo(7);
         assertThat(storage.copyCount).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void addedCapacityRelievesDirectoriesThatAreAllFull(boolean addsBrokers) {
+        IntStream.rangeClosed(1, 3).forEach(brokerId -> storage.addBroker(brokerId, null, 100));
+        storage.addPartitions(10, 10, 1, 2, 3);
+        storage.releasePins();
+        List<TestDirectory> directories = IntStream.rangeClosed(1, 3)
+                .mapToObj(brokerId -> storage.getDirectory(brokerId, 0))
+                .toList();
+        for (int brokerId = 1; brokerId <= 3; brokerId++) {
+            storage.addBroker(addsBrokers ? brokerId + 3 : brokerId, null, 1_000);
+            storage.runStep();
+            storage.runStep();
+        }
+        storage.stepListener = () -> {
+            directories.forEach(directory -> directory.health =
+                    storage.countLogs(directory) > 8 ? DirectoryHealth.FULL : DirectoryHealth.HEALTHY);
+            assertThat(storage.listAssignments()).allMatch(replicas -> replicas.size() >= 2);
+        };
+
+        storage.runIntervals(30);
+
+        assertThat(directories).allMatch(directory -> storage.countLogs(directory) <= 8);
+        assertThat(storage.listAssignments()).allMatch(replicas -> replicas.size() == 3);
     }
 
     @Test

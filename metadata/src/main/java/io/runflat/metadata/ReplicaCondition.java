@@ -55,6 +55,11 @@ public enum ReplicaCondition {
         return this == SHUTTING_DOWN;
     }
 
+    /** Returns whether another replica may move meanwhile. A full directory still serves and keeps its data. */
+    public boolean servesCopies() {
+        return this == HEALTHY || this == FULL;
+    }
+
     public boolean isUnwritable() {
         return this == FULL || this == UNAVAILABLE;
     }

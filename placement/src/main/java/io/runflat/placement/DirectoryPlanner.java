@@ -5,6 +5,7 @@ import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Moves replicas out of nearly full directories, and among the directories of one broker.
@@ -75,7 +76,7 @@ public final class DirectoryPlanner {
             return;
         }
         List<PlannedPartition> partitions = listReplicas(broker, directory).stream()
-                .filter(partition -> hasHealthyPeers(partition, broker.id)
+                .filter(partition -> canReplaceReplica(partition, broker.id)
                         && (partition.load.storedBytes() > 0 || directory.spareBytes < 0))
                 .sorted(Comparator.comparingLong(partition -> -partition.load.storedBytes()))
                 .toList();
@@ -93,7 +94,7 @@ public final class DirectoryPlanner {
         }
         if (directory.exceedsUse(DirectorySpace.HIGH_USE, 0)) {
             model.recordObstacle("Directory " + directory.id + " of broker " + broker.id
-                    + " is nearly full, and its replicas are pinned or fit nowhere else");
+                    + " is nearly full, and its replicas are pinned, fit nowhere else or wait for other replicas");
         }
     }
 
@@ -143,17 +144,39 @@ public final class DirectoryPlanner {
                 .toList();
     }
 
-    /** The replica of {@code brokerId} itself may be outside the ISR, as it is in a full directory. */
-    private boolean hasHealthyPeers(PlannedPartition partition, int brokerId) {
+    /**
+     * Returns whether a move that first adds a replica can complete, which needs {@code min.insync.replicas} complete
+     * ISR members. The replica of {@code brokerId} itself may be outside the ISR, as it is in a full directory.
+     */
+    private boolean canReplaceReplica(PlannedPartition partition, int brokerId) {
         PartitionInfo info = partition.info;
+        long copyCount = streamPeers(partition, brokerId)
+                .filter(id -> info.getCompleteIsr().contains(id) && keepsCopy(partition, id))
+                .count();
         return !partition.isReassigning()
                 && !partition.relocating
                 && !info.recovering()
                 && info.substitutes().isEmpty()
-                && partition.replicas.stream()
-                        .allMatch(id -> id == brokerId
-                                || (info.getCompleteIsr().contains(id)
-                                        && model.isAvailable(partition, model.getBroker(id))));
+                && copyCount >= Math.min(info.getRequiredCopyCount(), partition.replicas.size()) - 1
+                && streamPeers(partition, brokerId)
+                        .allMatch(id -> info.isComplete(id) || !info.isr().contains(id));
+    }
+
+    /** A full leader stays until a peer can take over, so full replicas move in turn, from outside the ISR inwards. */
+    private boolean canRemoveReplica(PlannedPartition partition, int brokerId) {
+        return streamPeers(partition, brokerId).allMatch(partition.info.getCompleteIsr()::contains)
+                && (brokerId != partition.info.leader()
+                        || streamPeers(partition, brokerId)
+                                .anyMatch(id -> model.isAvailable(partition, model.getBroker(id))));
+    }
+
+    private boolean keepsCopy(PlannedPartition partition, int brokerId) {
+        return ReassignmentPlanner.evaluateTarget(model.input.image(), partition.info, brokerId)
+                .servesCopies();
+    }
+
+    private static Stream<Integer> streamPeers(PlannedPartition partition, int brokerId) {
+        return partition.replicas.stream().filter(id -> id != brokerId);
     }
 
     private boolean relocateReplica(PlannedPartition partition, DirectorySpace directory, Move.Reason reason) {
@@ -162,7 +185,8 @@ public final class DirectoryPlanner {
         if (model.input.image().clusterVersion() < ClusterVersion.BALANCING
                 || !broker.destination
                 || !broker.info.isHealthy(directory.id)
-                || !hasHealthyPeers(partition, broker.id)) {
+                || !canReplaceReplica(partition, broker.id)
+                || !streamPeers(partition, broker.id).allMatch(id -> keepsCopy(partition, id))) {
             return false;
         }
         boolean canSpareReplica = canSpareReplica(partition.info);
@@ -171,7 +195,7 @@ public final class DirectoryPlanner {
                 && model.isAvailable(partition, temporary)
                 && !(canSpareReplica && model.addsRackConflict(partition, broker.id, temporary))) {
             model.moveReplica(partition, broker.id, temporary, reason);
-        } else if (canSpareReplica) {
+        } else if (canSpareReplica && canRemoveReplica(partition, broker.id)) {
             model.removeReplica(partition, broker);
             partition.setTargetReplicas(
                     partition.replicas.stream().filter(id -> id != broker.id).toList(), reason);

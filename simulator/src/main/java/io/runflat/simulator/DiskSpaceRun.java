@@ -6,6 +6,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.control.protocol.AlterTopicConfigsRequest;
 import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.control.protocol.DeleteTopicsRequest;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.simulator.check.HistoryChecker;
 import io.runflat.simulator.check.SpaceChecker;
@@ -18,6 +19,8 @@ import io.runflat.simulator.cluster.SimulatedTier;
 import io.runflat.simulator.workload.AbandoningProducer;
 import io.runflat.simulator.workload.SpaceWriter;
 import io.runflat.testkit.store.SimulatedObjectStore.Condition;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -49,7 +52,9 @@ final class DiskSpaceRun {
         /** The leader of a tiered topic bypasses its disk while several volumes of data arrive. */
         SLOW_LEADER_DISK,
         /** The large topic has no retention limit. Every replica has an absent range, and a transaction is open. */
-        UNLIMITED_RETENTION
+        UNLIMITED_RETENTION,
+        /** A follower loses its checkpoint, and its quarantine takes the space that its backfill needs. */
+        LOST_CHECKPOINT
     }
 
     private final SimulatedCluster cluster;
@@ -68,13 +73,14 @@ final class DiskSpaceRun {
     private final SpaceWriter largeWriter;
     private final SpaceWriter smallWriter;
 
-    /** Consecutive seeds have each cause in turn. */
+    /** Consecutive seeds have each cause in turn, and every ninth loses a checkpoint. */
     DiskSpaceRun(SimulatedCluster cluster, HistoryChecker history, long seed) {
         this.cluster = cluster;
         this.tier = Objects.requireNonNull(cluster.findTier());
         this.checker = new SpaceChecker(cluster, history);
         this.random = cluster.getScheduler().createRandom();
-        this.cause = Cause.values()[Math.floorMod(seed, Cause.values().length)];
+        this.cause =
+                seed % 9 == 0 ? Cause.LOST_CHECKPOINT : Cause.values()[Math.floorMod(seed, Cause.values().length - 1)];
         this.isCompacted = cause == Cause.OPEN_TRANSACTION && random.nextBoolean();
         this.compactsOnlyForSpace = isCompacted && random.nextBoolean();
         this.valueBytes = random.nextInt(2_000, 5_000);
@@ -92,7 +98,7 @@ final class DiskSpaceRun {
         createTopic(smallTopic, Map.of());
         int sharedCapacityBytes = random.nextInt(MIN_CAPACITY_BYTES, MAX_CAPACITY_BYTES);
         for (SimulatedBroker broker : cluster.getBrokers()) {
-            int capacityBytes = cause == Cause.UNLIMITED_RETENTION
+            int capacityBytes = hasUnlimitedRetention()
                     ? sharedCapacityBytes
                     : random.nextInt(MIN_CAPACITY_BYTES, MAX_CAPACITY_BYTES);
             LOG.info("{} has capacityBytes={}", broker, capacityBytes);
@@ -103,6 +109,7 @@ final class DiskSpaceRun {
             case STORE_OUTAGE -> runStoreOutage();
             case SLOW_LEADER_DISK -> runSlowLeaderDisk();
             case UNLIMITED_RETENTION -> runUnlimitedRetention();
+            case LOST_CHECKPOINT -> runLostCheckpoint();
         }
         largeWriter.beginFinishing();
         smallWriter.beginFinishing();
@@ -195,6 +202,44 @@ final class DiskSpaceRun {
         }
     }
 
+    private void runLostCheckpoint() {
+        PartitionInfo info = checker.getPartitionInfo(largeTopic);
+        SimulatedBroker broker = cluster.getBroker(info.replicas().stream()
+                .filter(id -> id != info.leader())
+                .findFirst()
+                .orElseThrow());
+        SimulatedDisk disk = getDisk(broker);
+        cluster.getBrokers().stream()
+                .filter(other -> !other.equals(broker))
+                .forEach(other -> getDisk(other).getFileSystem().setCapacityBytes(1 << 30));
+        disk.getFileSystem().setCapacityBytes(2 * MAX_CAPACITY_BYTES);
+        startWriters();
+        checker.waitUntil(
+                "two thirds of the volume were used",
+                2 * SETUP_TIMEOUT_MS,
+                () -> disk.getFileSystem().getUsedBytes() > 4L * MAX_CAPACITY_BYTES / 3);
+        largeWriter.setPaused(true);
+        broker.shutDownGracefully(/* downtimeMs= */ 1_500);
+        checker.waitUntil(broker + " stopped", SETUP_TIMEOUT_MS, () -> !broker.isRunning());
+        disk.markDamaged();
+        try {
+            disk.getFileSystem().deleteIfExists(disk.getPath().resolve("checkpoint"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        checker.waitUntil(broker + " started", SETUP_TIMEOUT_MS, () -> broker.findDirectory(disk) != null);
+        checker.waitUntil(
+                broker + " was complete again",
+                2 * RECLAIM_TIMEOUT_MS,
+                () -> checker.getPartitionInfo(largeTopic).getCompleteIsr().contains(broker.getNodeId()));
+        broker.markScrubbed(); // Recovery has found all of the damage.
+        checker.checkReads(largeTopic);
+    }
+
+    private boolean hasUnlimitedRetention() {
+        return cause == Cause.UNLIMITED_RETENTION || cause == Cause.LOST_CHECKPOINT;
+    }
+
     /** Restarts {@code broker} while a few batches are written, which it has no space to backfill. */
     private void skipBatches(SimulatedBroker broker) {
         broker.shutDownGracefully(/* downtimeMs= */ 1_500);
@@ -257,7 +302,7 @@ final class DiskSpaceRun {
         if (isCompacted) {
             settings.put("cleanup.policy", "compact");
             settings.put("min.cleanable.dirty.ratio", compactsOnlyForSpace ? "1" : "0.5");
-        } else if (cause != Cause.UNLIMITED_RETENTION) {
+        } else if (!hasUnlimitedRetention()) {
             settings.put("remote.storage.enable", "true");
             settings.put("local.retention.ms", "300");
         }

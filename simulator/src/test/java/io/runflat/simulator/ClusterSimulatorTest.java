@@ -24,7 +24,7 @@ class ClusterSimulatorTest {
     private static final int METADATA_LOSS_SEED_COUNT = 40;
     private static final int BALANCING_SEED_COUNT = 20;
     private static final int FORCED_ELECTION_SEED_COUNT = 40;
-    private static final int DISK_SPACE_SEED_COUNT = 8;
+    private static final int DISK_SPACE_SEED_COUNT = 9;
     private static final int TIERED_SEED_COUNT = 20;
 
     @Test
@@ -122,6 +122,8 @@ class ClusterSimulatorTest {
         assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
         assertThat(CodeProbes.getCounts())
                 .containsKeys(
+                        "fault.space_lost_checkpoint",
+                        "replication.quarantine_verified",
                         "fault.space_open_transaction",
                         "fault.space_slow_leader_disk",
                         "fault.space_store_outage",

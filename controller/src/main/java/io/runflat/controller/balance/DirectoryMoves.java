@@ -211,13 +211,19 @@ final class DirectoryMoves {
     private void cancelIfUnsafe(DirectoryTarget target, PartitionInfo partition) {
         List<Integer> originalIds = partition.getOriginalReplicas();
         if (originalIds.contains(target.brokerId())
-                && partition.targetReplicas().stream()
-                        .anyMatch(id ->
-                                ReplicaCondition.evaluateCandidate(state.getBroker(id), partition.getDirectoryId(id))
-                                        != ReplicaCondition.HEALTHY)) {
+                && partition.targetReplicas().stream().anyMatch(id -> !isInService(partition, id))) {
             CodeProbes.recordHit("controller.relocation_cancelled");
             endRelocation(target, partition, originalIds);
         }
+    }
+
+    /** An added replica must also be able to store its copy. */
+    private boolean isInService(PartitionInfo partition, int brokerId) {
+        ReplicaCondition condition =
+                ReplicaCondition.evaluateCandidate(state.getBroker(brokerId), partition.getDirectoryId(brokerId));
+        return partition.addingReplicas().contains(brokerId)
+                ? condition == ReplicaCondition.HEALTHY
+                : condition.servesCopies();
     }
 
     /** No plan would repair a pinned assignment, so a requested relocation also returns to an unusable broker. */

@@ -147,6 +147,18 @@ final class FollowerFlowControl {
      * can adopt the leader's remote head, and so evict, only once that is within its committed offsets.
      */
     boolean needsSkip() {
+        return mustReachLeader() || needsSkipForBacklog();
+    }
+
+    /** Only a log that has reached its leader knows which ranges to verify before its quarantine is freed. */
+    private boolean mustReachLeader() {
+        return replica.getDirectory().getQuarantinedFileCount() > 0
+                && replica.getSpace().needsPolling()
+                && replica.getInfo().forcedElectionEpoch() < 0
+                && !replica.hasPassedEarlierCommits();
+    }
+
+    private boolean needsSkipForBacklog() {
         return replica.getSpace().needsPolling()
                 && (replica.getTopic().config().isCompacted()
                         ? replica.getShard().getTimeMs() >= subscriptionTimeMs + getSkipIntervalMs()

@@ -14,6 +14,7 @@ import io.runflat.storage.RangeData;
 import io.runflat.transport.Transport;
 import java.util.Iterator;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +25,17 @@ public final class PeerBatchReader implements PeerBatchSource {
     private final ReplicaState replica;
     private final RangePeers peers;
     private final Purpose purpose;
+    private final IntPredicate allowsPeer;
     private boolean closed;
 
     /** {@code purpose} must not allow compressed blocks. */
     public PeerBatchReader(ReplicaState replica, Transport transport, Purpose purpose) {
+        this(replica, transport, purpose, _ -> true);
+    }
+
+    /** Asks only the brokers that {@code allowsPeer} accepts. */
+    public PeerBatchReader(ReplicaState replica, Transport transport, Purpose purpose, IntPredicate allowsPeer) {
+        this.allowsPeer = allowsPeer;
         this.replica = replica;
         this.purpose = purpose;
         this.peers = new RangePeers(
@@ -55,7 +63,7 @@ public final class PeerBatchReader implements PeerBatchSource {
             Iterator<BrokerInfo> remainingPeers, OffsetRange range, Consumer<@Nullable Result> callback) {
         while (!closed && remainingPeers.hasNext()) {
             BrokerInfo peer = remainingPeers.next();
-            if (peers.canServeClients(peer)) {
+            if (allowsPeer.test(peer.id()) && peers.canServeClients(peer)) {
                 RangeRequest request = new RangeRequest(
                         replica.getId(), range.startOffset(), range.endOffset(), RangeRequest.NO_ANCHOR, purpose);
                 peers.sendRequest(peer, request, response -> {

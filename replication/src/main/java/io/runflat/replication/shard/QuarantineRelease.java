@@ -12,10 +12,14 @@ import java.util.Set;
 
 /** Decides which partitions may have their last copy among the files that a directory's recovery could not use. */
 final class QuarantineRelease {
+    /** This many verified peers count in place of a complete local replica. */
+    static final int REQUIRED_PEER_COUNT = 2;
+
     private QuarantineRelease() {}
 
+    /** {@code verifiedIds} are the results of the {@link QuarantineVerifier}. */
     static Set<PartitionId> findUnconfirmedPartitions(
-            ClusterImage image, int brokerId, List<DirectoryId> directoryIds) {
+            ClusterImage image, int brokerId, List<DirectoryId> directoryIds, Set<PartitionId> verifiedIds) {
         Set<PartitionId> unconfirmed = new HashSet<>();
         for (TopicInfo topic : image.topics().values()) {
             for (int index = 0; index < topic.partitions().size(); index++) {
@@ -25,6 +29,10 @@ final class QuarantineRelease {
                 boolean isConfirmed = info.forcedElectionEpoch() < 0
                         && isWhole(image, partitionId, info, info.leader())
                         && (!info.replicas().contains(brokerId)
+                                || (verifiedIds.contains(partitionId)
+                                        && listWholePeers(image, partitionId, info, brokerId)
+                                                        .size()
+                                                >= REQUIRED_PEER_COUNT)
                                 || (isReadmitted(info, brokerId, directoryIds)
                                         && isWhole(image, partitionId, info, brokerId)));
                 if (!isConfirmed) {
@@ -41,6 +49,14 @@ final class QuarantineRelease {
      */
     private static boolean isReadmitted(PartitionInfo info, int brokerId, List<DirectoryId> directoryIds) {
         return info.isr().contains(brokerId) && directoryIds.contains(info.getDirectoryId(brokerId));
+    }
+
+    /** Returns the other ISR members that are complete and undamaged. */
+    static List<Integer> listWholePeers(ClusterImage image, PartitionId partitionId, PartitionInfo info, int brokerId) {
+        return info.isr().stream()
+                .filter(id -> id != brokerId && isWhole(image, partitionId, info, id))
+                .sorted()
+                .toList();
     }
 
     private static boolean isWhole(ClusterImage image, PartitionId partitionId, PartitionInfo info, int brokerId) {

@@ -30,6 +30,8 @@ import io.runflat.storage.RemoteLogStore;
 import io.runflat.transport.Transport;
 import io.runflat.transport.multiplex.Multiplexer;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -65,13 +67,14 @@ public final class ReplicaManager implements Shards, MetadataListener {
                 .toList();
         Multiplexer multiplexer = new Multiplexer(brokerId, transport, shardLoops);
         this.transactionRouter = new BrokerTransactionRouter(contexts, transport, this::handleTransactionRequest);
+        Set<PartitionId> verifiedIds = ConcurrentHashMap.newKeySet();
         this.shards = IntStream.range(0, shardLoops.size())
                 .mapToObj(index -> {
                     ShardContext context = contexts.get(index);
-                    ShardLogs logs = new ShardLogs(context, index, directories);
+                    ShardLogs logs = new ShardLogs(context, index, directories, verifiedIds);
                     ShardCompactor compactor =
                             new ShardCompactor(index, context.getLoop(), transport, compactionWorker, clusterClock);
-                    return new ReplicaShard(
+                    ReplicaShard shard = new ReplicaShard(
                             index,
                             shardLoops.size(),
                             context,
@@ -81,6 +84,8 @@ public final class ReplicaManager implements Shards, MetadataListener {
                             controller,
                             compactor,
                             transactionRouter.getChannel(index));
+                    new QuarantineVerifier(context, logs, shard.getPartitions(), transport).startChecks();
+                    return shard;
                 })
                 .toList();
         transactionRouter.registerServices(transport);

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,10 +34,13 @@ final class ShardLogs {
     private final ShardContext shard;
     private final int shardIndex;
     private final List<DataDirectory> directories;
+    private final Set<PartitionId> verifiedIds;
     /** The logs that are deleted once their copy is in the quarantine, unless a replica opens them first. */
     private final Map<PartitionLog, Object> copyTokens = new HashMap<>();
 
-    ShardLogs(ShardContext shard, int shardIndex, List<DataDirectory> directories) {
+    /** All shards share {@code verifiedIds}, which must be thread-safe. */
+    ShardLogs(ShardContext shard, int shardIndex, List<DataDirectory> directories, Set<PartitionId> verifiedIds) {
+        this.verifiedIds = verifiedIds;
         this.shard = shard;
         this.shardIndex = shardIndex;
         this.directories = directories;
@@ -89,13 +93,27 @@ final class ShardLogs {
         return image.overrides().retainsUnassignedLogs(shard.getBrokerId());
     }
 
+    /** Records that the {@link QuarantineVerifier} has found two copies. */
+    void recordVerification(PartitionId partitionId) {
+        verifiedIds.add(partitionId);
+    }
+
+    boolean isVerified(PartitionId partitionId) {
+        return verifiedIds.contains(partitionId);
+    }
+
+    boolean hasQuarantinedFiles() {
+        return directories.stream().anyMatch(directory -> directory.getQuarantinedFileCount() > 0);
+    }
+
     /** The first shard acts for the whole broker. */
     void releaseQuarantinedFiles(ClusterImage image) {
         if (shardIndex == 0 && !retainsUnassignedLogs(image)) {
             List<DirectoryId> directoryIds =
                     directories.stream().map(DataDirectory::getId).toList();
-            directories.forEach(directory -> directory.releaseQuarantinedFiles(
-                    () -> QuarantineRelease.findUnconfirmedPartitions(image, shard.getBrokerId(), directoryIds)));
+            directories.forEach(
+                    directory -> directory.releaseQuarantinedFiles(() -> QuarantineRelease.findUnconfirmedPartitions(
+                            image, shard.getBrokerId(), directoryIds, verifiedIds)));
         }
     }
 

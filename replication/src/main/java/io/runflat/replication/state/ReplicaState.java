@@ -1,6 +1,7 @@
 package io.runflat.replication.state;
 
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerSetting;
@@ -38,6 +39,7 @@ public final class ReplicaState {
     private boolean wasInIsr;
     private int previousLeaderId = PartitionInfo.NO_BROKER;
     private long leaderHighWatermark;
+    private @Nullable LogPosition firstLeaderPosition;
     /** The forced election for which {@link #commonPrefixEndOffset} holds. */
     private int comparedElectionEpoch = -1;
 
@@ -223,6 +225,20 @@ public final class ReplicaState {
 
     public void recordLeaderHighWatermark(long highWatermark) {
         leaderHighWatermark = highWatermark;
+        if (firstLeaderPosition == null) {
+            firstLeaderPosition = new LogPosition(info.leaderEpoch(), highWatermark);
+        }
+    }
+
+    /**
+     * Returns whether the log has passed every offset that was committed before its directory got its ID. A leader's
+     * epoch marker follows those of earlier epochs, and its high watermark those of its own.
+     */
+    public boolean hasPassedEarlierCommits() {
+        return isAdmitted()
+                || (firstLeaderPosition != null
+                        && log.getEndEpoch() >= firstLeaderPosition.epoch()
+                        && log.getEndOffset() >= firstLeaderPosition.offset());
     }
 
     public boolean hasMissedForcedElection() {

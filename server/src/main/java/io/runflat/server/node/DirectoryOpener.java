@@ -30,6 +30,7 @@ final class DirectoryOpener {
         private final Path path;
         private final ProgressFileSystem fileSystem;
         private long stalledMs;
+        private long waitedMs;
         private boolean hasEnded;
         private @Nullable DataDirectory directory;
 
@@ -101,6 +102,14 @@ final class DirectoryOpener {
         for (Attempt attempt : attempts) {
             attempt.stalledMs =
                     attempt.fileSystem.takeProgress() || !hasOpenDirectory ? 0 : attempt.stalledMs + CHECK_INTERVAL_MS;
+            if (!attempt.hasEnded
+                    && hasOpenDirectory
+                    && (attempt.waitedMs += CHECK_INTERVAL_MS) % (2 * PROGRESS_TIMEOUT_MS) == 0) {
+                LOG.warn(
+                        "The broker has waited {} ms for the recovery of data directory {}. Check the speed of its disk",
+                        attempt.waitedMs,
+                        attempt.path);
+            }
             if (!attempt.hasEnded && attempt.stalledMs >= PROGRESS_TIMEOUT_MS) {
                 CodeProbes.recordHit("server.directory_open_timed_out");
                 LOG.error(

@@ -3,6 +3,7 @@ package io.runflat.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
 import io.runflat.common.file.ForwardingFileSystem;
@@ -12,10 +13,13 @@ import io.runflat.storage.StorageConfig;
 import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.SimulationScheduler;
 import io.runflat.testkit.file.SimulatedFileSystem;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DirectoryOpenerTest {
     private final SimulationScheduler scheduler = new SimulationScheduler(1);
@@ -36,6 +40,31 @@ final class DirectoryOpenerTest {
         assertThat(openDirectories(List.of(invalidDisk, validDisk)))
                 .map(DataDirectory::getPath)
                 .containsExactly(validDisk.path());
+    }
+
+    /** A simulated operation takes no time, so this recovery reads new bytes in each of its attempts for a minute. */
+    @Test
+    @ExpectedToFail(value = "disk-5-slow-directory-delays-broker-start", withExceptions = AssertionError.class)
+    void slowRecoveryDoesNotDelayAnotherDirectory() {
+        long startMs = scheduler.getNowMs();
+        FileSystem slowFileSystem = new ForwardingFileSystem(new SimulatedFileSystem(scheduler.createRandom())) {
+            @Override
+            public FileHandle openFile(Path file, OpenMode mode) throws IOException {
+                if (file.endsWith("identity.tmp") && scheduler.getNowMs() - startMs < 60_000) {
+                    try (FileHandle identity = super.openFile(file.resolveSibling("identity"), mode)) {
+                        identity.write(ByteBuffer.allocate(1), identity.getSize());
+                    }
+                    throw new DiskFullException("The next attempt follows");
+                }
+                return super.openFile(file, mode);
+            }
+        };
+
+        openDirectories(List.of(
+                createDisk("/slow", slowFileSystem),
+                createDisk("/valid", new SimulatedFileSystem(scheduler.createRandom()))));
+
+        assertThat(scheduler.getNowMs() - startMs).isLessThan(30_000);
     }
 
     @Test
