@@ -14,4 +14,4 @@ That alone gave 47 of 48 records: with four producers, some transaction usually 
 **Cost.** A local segment with summarized aborts keeps one summary, and one entry per transaction that crosses its end.
 
 **What remains.** A range can also be lost inside a summary: within a segment, in the store, or in a summary that is older than this rule or than its segments. The outcome of a transaction whose control batch is in that range is lost with it,
-and a consumer stops at that transaction's first record. A fix needs a second copy of the summarized aborts on disk.
+and a consumer stops at that transaction's first record. A fix needs a second copy of the summarized aborts on disk. `TransactionLogTest.summarizedTransactionKeepsItsOutcomeWhenItsControlBatchIsLost` is expected to fail.

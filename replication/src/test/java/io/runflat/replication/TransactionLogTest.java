@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compaction, lost ranges and forced elections in logs with transactions, whose batches bypass the admission. */
 class TransactionLogTest {
@@ -191,13 +192,7 @@ class TransactionLogTest {
             endTransaction(/* isCommit= */ offsets.size() % 4 == 0);
         }
         ((TransactionTable) first.getLog().getTransactionHistory()).summarizeAborts(30, 30, _ -> true);
-        commitFillers(1_500);
-        second.crash();
-        third.crash();
-        RepairTest.corruptSegment(first, 15_000);
-        cluster.waitUntil(() -> first.getLog().getDamage().findCorruptRange(0) != null);
-        OffsetRange lost = first.getLog().getDamage().findCorruptRange(0);
-        assertThat(first.getLog().getDamage().markLost(lost)).isTrue();
+        OffsetRange lost = loseRange(15_000);
         assertThat(lost.startOffset()).isBetween(offsets.get(5), offsets.get(35));
 
         for (int index = 1; offsets.get(index) < lost.endOffset(); index++) {
@@ -213,6 +208,23 @@ class TransactionLogTest {
                 assertThat(lookup.status()).isEqualTo(ReadStatus.LOST);
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "txn-4-lost-range-hides-earlier-records", withExceptions = AssertionError.class)
+    void summarizedTransactionKeepsItsOutcomeWhenItsControlBatchIsLost() throws IOException {
+        appendRecord(NEW_VALUE);
+        endTransaction(false);
+        long offset = appendRecord(NEW_VALUE);
+        commitFillers(82);
+        long controlOffset = endTransaction(false);
+        ((TransactionTable) first.getLog().getTransactionHistory()).summarizeAborts(2, 2, _ -> true);
+        OffsetRange lost = loseRange(15_000);
+        assertThat(lost.containsOffset(controlOffset)).isTrue();
+
+        cluster.waitUntil(() -> lookUpAborts(offset).status() != ReadStatus.PENDING);
+
+        assertThat(lookUpAborts(offset).status()).isEqualTo(ReadStatus.OK);
     }
 
     @Test
@@ -284,6 +296,17 @@ class TransactionLogTest {
         assertThat(second.getLog().getTransactionHistory().listOpenTransactions())
                 .extracting(TransactionalProducer::firstOffset)
                 .containsExactly(offset);
+    }
+
+    private OffsetRange loseRange(long filePosition) throws IOException {
+        commitFillers(1_500);
+        second.crash();
+        third.crash();
+        RepairTest.corruptSegment(first, filePosition);
+        cluster.waitUntil(() -> first.getLog().getDamage().findCorruptRange(0) != null);
+        OffsetRange lost = first.getLog().getDamage().findCorruptRange(0);
+        assertThat(first.getLog().getDamage().markLost(lost)).isTrue();
+        return lost;
     }
 
     private AbortLookup lookUpAborts(long offset) {
