@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionCoordinatorTest {
     private final GroupCluster cluster = new GroupCluster(1);
@@ -119,6 +120,18 @@ class TransactionCoordinatorTest {
         assertThat(cluster.router.getDecisions(ORDERS_0))
                 .containsExactly(
                         new ApplyDecision(previous.epoch.producerId(), (short) 0, (short) 1, 1, false, true, 0));
+    }
+
+    @Test
+    @ExpectedToFail(value = "grant-of-a-failed-coordinator", withExceptions = AssertionError.class)
+    void initializationFencesThePartitionOfAFormerCoordinatorsGrant() {
+        TestProducer previous = TestProducer.startProducer(cluster, true);
+        assertThat(previous.registerParticipant(ORDERS_0, true).status()).isEqualTo(Status.GRANTED);
+        cluster.moveCoordinator(1);
+
+        TestProducer.startProducer(cluster, true);
+
+        assertThat(cluster.router.getDecisions(ORDERS_0)).isNotEmpty();
     }
 
     @Test
