@@ -288,6 +288,16 @@ class ForwardingTest {
     }
 
     @Test
+    void batchThatIsReadAfterAPauseIsNotForwardedWithoutAFence() {
+        formerLeader.process.pause();
+        AppendResult stale = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
+        cluster.scheduler.runForMs(36_000);
+        formerLeader.process.resume();
+
+        assertRejectedAndStored(stale);
+    }
+
+    @Test
     void batchThatIsReadAfterReadingWasSuspendedIsNotForwarded() {
         ClientActivity client = formerLeader.getClient(CONNECTION_ID);
         client.setReading(false, formerLeader.process);
