@@ -32,7 +32,7 @@ The first design deleted the forwarded batch's validity, `DirectBatches` and the
 | The check can wait until the batch is forwarded | Another election resets it |
 | Each election may judge unread input anew | With four moves, the second forgets the first's fence |
 
-It is exhaustive and safe with three moves (1,225,270 states), four moves (10,278,549) and, before the last two corrections, two clients (28,397,623). It omits a deposed leader's appends, and takes all connections of a fenced broker for old.
+It is exhaustive and safe with three moves (1,225,270 states), four moves (10,278,549) and two clients (28,397,623). It omits a deposed leader's appends, and takes all connections of a fenced broker for old.
 The code closes only those from before its resignation, its return to the ISR or a skipped epoch. Otherwise each batch of returning partitions would close them again.
 
 With four moves per second and `retries=0`, real processes still reordered 19 and 7 records in 30 s. A trace showed a client that adopted a leader 400 ms after its replacement.
@@ -51,5 +51,6 @@ The simulator exempts batches that violate these.
 
 - A handover takes one more round trip, and a scan of the input if the target has led before. Each election sends one query per partition.
 - At four moves per second, Java producers with `retries=0` had 39 and 68 failed sends in 30 s, at about 600 sends per second. 0.4.0 stalled in that run.
+- With a move every 2 s, no send failed or was reordered, also with one of three brokers on 0.4.0 (one run of 30 s each).
 - After a crash, older former leaders reject instead of forwarding, and a re-elected one closes its producers' old connections once.
 - Protocol version 5 adds three messages and a field, and cluster version 5 one proposal.
