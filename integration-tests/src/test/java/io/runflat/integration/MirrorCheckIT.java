@@ -8,6 +8,7 @@ import io.runflat.kafka.mirror.MirrorFlow;
 import io.runflat.local.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -134,6 +135,40 @@ class MirrorCheckIT {
 
         storePosition(0);
         assertThat(findProblems()).containsExactly(topic + "-0: offsets 1 to 1 are not copied");
+    }
+
+    @Test
+    void copyWhoseMarkerFollowsThePositionDoesNotDiffer() throws Exception {
+        createTopics(Map.of(), Map.of());
+        produceRecords(topic, "a1");
+        try (KafkaProducer<String, String> transactional =
+                clients.createProducer(Map.of("transactional.id", topic, "transaction.timeout.ms", 300_000))) {
+            transactional.initTransactions();
+            transactional.beginTransaction();
+            transactional
+                    .send(new ProducerRecord<>(copy, 0, START_MS + 1, "a", "a1"))
+                    .get();
+            storePosition(0);
+
+            assertThat(findProblems()).singleElement().asString().contains("the copy has an open transaction");
+            transactional.commitTransaction();
+        }
+    }
+
+    @Test
+    void recordsThatAreAboutToExpireAreNotCompared() throws Exception {
+        // The first record's age is above 90% of the retention, with hours left.
+        Map<String, String> settings =
+                Map.of("retention.ms", Long.toString(Duration.ofHours(100).toMillis()));
+        createTopics(settings, settings);
+        producer.send(new ProducerRecord<>(
+                        topic, 0, START_MS - Duration.ofHours(95).toMillis(), "old", "old"))
+                .get();
+        produceRecords(topic, "a1 b2");
+        produceRecords(copy, "a1 b2");
+        storePosition(2);
+
+        assertThat(findProblems()).isEmpty();
     }
 
     @ParameterizedTest

@@ -184,6 +184,9 @@ class SecondSiteIT {
 
         assertThat(primary.readCommittedValues("secondary2.orders")).isEqualTo(secondary.readCommittedValues(TOPIC));
         application.leaveGroup();
+        ExternalCommand.runKafkaTool(
+                directory, ConsumerGroupCommand.class, findArguments("kafka-consumer-groups.sh", "secondary2"));
+        assertThat(readOffsets(primary, GROUP_ID)).containsKey(new TopicPartition("secondary2.orders", 0));
         new Application(primary, GROUP_ID, "rebuilt").consumeValues(Set.copyOf(values));
     }
 
@@ -242,12 +245,13 @@ class SecondSiteIT {
     }
 
     private ExternalCommand startCheck(String secondaryAlias) throws IOException {
-        return new ExternalCommand(
-                directory,
-                ExternalCommand.LAUNCHER,
-                page.findArguments("runflat").stream()
-                        .map(word -> word.replace("secondary", secondaryAlias))
-                        .toList());
+        return new ExternalCommand(directory, ExternalCommand.LAUNCHER, findArguments("runflat", secondaryAlias));
+    }
+
+    private List<String> findArguments(String program, String secondaryAlias) throws IOException {
+        return page.findArguments(program).stream()
+                .map(word -> word.replace("secondary", secondaryAlias))
+                .toList();
     }
 
     private void waitUntilCheckPasses(String secondaryAlias) throws Exception {

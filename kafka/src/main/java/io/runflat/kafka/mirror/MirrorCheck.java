@@ -173,8 +173,12 @@ public final class MirrorCheck {
 
     private void checkFirstRecords() {
         Map<TopicPartition, Search> sourceSearches = new HashMap<>();
-        copies.forEach((partition, copy) -> sourceSearches.put(
-                partition, new Search(Math.max(0, copy.minTimestamp()), record -> !copy.isRemovable(record))));
+        copies.forEach((partition, copy) -> {
+            // A position can be visible before the commit marker of its records.
+            if (copy.copyEnd().isSettled()) {
+                sourceSearches.put(partition, new Search(copy.minTimestamp(), record -> !copy.isRemovable(record)));
+            }
+        });
         Map<TopicPartition, RecordSummary> unmatched = source.getReader().findFirstRecords(sourceSearches);
         unmatched
                 .entrySet()
