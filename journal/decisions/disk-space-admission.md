@@ -36,6 +36,8 @@ The maximum timestamp has no such offset. It is found by lookups of a minimum ti
 
 - A follower without space seemed to need only the existing skip every 60 s. The `DISK_SPACE` scenario showed that it cannot compact until a skip tells it of the abort, in 3 of 24 seeds. Behind an open transaction, it now skips every 5 s.
 - The leader first counted itself as a copy during a bypass. It would have removed a follower without space, which ends the bypass.
+- A follower that had left the ISR for its backlog stayed outside when the leader's disk then stalled, in 1 of 400 seeds. It now follows again once that disk is degraded. Until then, for 2.5 s, commits wait.
+- The scenario first started both writers together. In 2 seeds, the unlimited topic filled the volumes before the small one's first write, which the setup awaited.
 - The scenario first prohibited any full directory beside a backlog. In 4 of 60 seeds, one was full briefly, for 0.1 to 1.1 s in the three that were traced. It now allows 5 s, like a small topic's wait.
 
 ## Costs
@@ -51,7 +53,8 @@ An append with spare space reads two more flags. Throughput and latency were not
 
 ## Checks
 
-On 0.4.0, 33 of 40 `DISK_SPACE` seeds fail. `tools/mutations.toml` removes each rule under the names `space-*`.
+On 0.4.0, 33 of 40 `DISK_SPACE` seeds fail. The scenario also fails with each of the nine `space-*` mutations of `tools/mutations.toml`, by seed 15.
+The final code passes seeds 1 to 200. A seed takes about 3 s of one core, and the intended 2,000 were not run.
 
 ## Still open
 

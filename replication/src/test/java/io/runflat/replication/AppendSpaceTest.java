@@ -77,6 +77,23 @@ class AppendSpaceTest {
         cluster.waitUntil(() -> third.getLog().getSizeBytes() == 0);
     }
 
+    @Test
+    void followerWithoutSpaceReturnsWhenCommitsDependOnASlowDisk() {
+        enableTiering();
+        store.setCondition(Condition.DOWN);
+        commitKeys(100);
+        setFreeSpace(150, third);
+        commitKeys(1);
+        cluster.commitIsr(1, 2);
+        commitKeys(1);
+        cluster.proposals.clear();
+
+        first.reportedHealth = DirectoryHealth.DEGRADED;
+        cluster.publishImage();
+        cluster.waitUntil(() ->
+                cluster.proposals.stream().anyMatch(proposal -> proposal.isr().contains(3)));
+    }
+
     /** The leader is no copy then, so the removal of either follower would make every commit wait for its disk. */
     @Test
     void bypassKeepsAFollowerWithoutSpaceAndStopsTheLogInstead() {

@@ -288,11 +288,12 @@ final class DiskSpaceRun {
         return cluster.getScheduler().getNowMs() + timeoutMs;
     }
 
+    /** The large topic starts last, since without a retention limit it can fill a volume within a second. */
     private void startWriters() {
-        largeWriter.scheduleNextStep();
         smallWriter.scheduleNextStep();
-        checker.waitForAcknowledgment(largeTopic, SETUP_TIMEOUT_MS);
         checker.waitForAcknowledgment(smallTopic, SETUP_TIMEOUT_MS);
+        largeWriter.scheduleNextStep();
+        checker.waitForAcknowledgment(largeTopic, SETUP_TIMEOUT_MS);
     }
 
     private Map<String, String> createLargeTopicSettings() {

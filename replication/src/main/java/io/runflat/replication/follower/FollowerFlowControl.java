@@ -51,7 +51,7 @@ final class FollowerFlowControl {
     /**
      * Outside the ISR, an unhealthy directory gets no writes, so that it frees its memory and recovers, unless the
      * partition cannot take writes or commit its epoch marker without it, or needs it as a standby. Nor does a log that
-     * exceeds its backlog limit.
+     * exceeds its backlog limit, unless commits depend on a slow disk.
      */
     boolean shouldFollow() {
         if (inIsr) {
@@ -62,11 +62,19 @@ final class FollowerFlowControl {
             return false;
         }
         DirectoryHealth health = replica.getDirectory().getHealth();
-        return (health == DirectoryHealth.HEALTHY && replica.getSpace().isAvailable())
+        return (health == DirectoryHealth.HEALTHY && (replica.getSpace().isAvailable() || lacksHealthyMembers()))
                 || ((health == DirectoryHealth.HEALTHY || health == DirectoryHealth.FULL) && isBlockingCommit())
                 || (health == DirectoryHealth.DEGRADED
                         && (replica.getInfo().lacksWritableReplicas(replica.getShard()::findBroker)
                                 || isDegradedStandby()));
+    }
+
+    private boolean lacksHealthyMembers() {
+        ShardContext shard = replica.getShard();
+        BrokerInfo broker = shard.findBroker(shard.getBrokerId());
+        PartitionInfo info = replica.getInfo();
+        return broker != null
+                && info.lacksEquivalentMembers(broker, replica.getDirectory().getId(), info.isr(), shard::findBroker);
     }
 
     /**
