@@ -7,3 +7,5 @@ A tester (a model) restored a topic, and set `log.retention.ms=-1` while consume
 **Fix.** The catalog names the inherited ones. The restore omits each that equals the new cluster's default, and keeps the others, so that a shorter default deletes nothing early. A catalog of 0.4.0 has no such names, and is restored as before.
 
 **Test.** `RemoteRestoreIT` checks the source of `retention.ms`.
+
+**The reverse.** The tester of this fix restored a topic with the built-in retention into a cluster with a lower default, which deleted the records. The built-in retention and cleanup policy now count as inherited settings too. The same test checks `retention.bytes`.

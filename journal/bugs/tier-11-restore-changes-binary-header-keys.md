@@ -13,3 +13,5 @@ The type `LogAppendTime` cannot be kept, because no client may write it; the tim
 **Tests.** `PartitionCopyTest.keepsTheBytesOfAHeaderKeyAndAMissingTimestamp`. The class's other tests now decode the batches that the writer sends.
 
 **Cost.** One batch of 256 KiB is in flight per partition instead of five. The rate was not measured.
+
+**A regression of this fix.** A batch's header takes no base timestamp below -1, so one record from before 1970 ended the restore. The tester of the fix found it. Such a batch now has the base -1: `PartitionCopyTest.keepsATimestampBefore1970`.

@@ -144,6 +144,8 @@ class RemoteRestoreIT {
 
             assertThat(describeTopic(admin, "pending").get("retention.ms").source())
                     .isEqualTo(ConfigEntry.ConfigSource.STATIC_BROKER_CONFIG);
+            assertThat(describeTopic(admin, "pending").get("retention.bytes").value())
+                    .isEqualTo("-1");
             assertThat(runRestore(target, 1, "--source", sourceName).readErrors())
                     .contains("already exists");
             assertThat(clients.readTopic("orders")).hasSameSizeAs(expected);
@@ -229,7 +231,8 @@ class RemoteRestoreIT {
     private LocalCluster startCluster(String name) throws IOException {
         ClusterOptions options = TestCluster.createOptions(Files.createDirectory(directory.resolve(name)), 3, 1)
                 .setProperty(Node::isBroker, "remote.storage.url", "file://" + getStoreDirectory())
-                .setProperty(Node::isBroker, "log.retention.ms", "864000000");
+                .setProperty(Node::isBroker, "log.retention.ms", "864000000")
+                .setProperty(node -> node.isBroker() && name.equals("target"), "log.retention.bytes", "1048576");
         return LocalCluster.startCluster(options);
     }
 

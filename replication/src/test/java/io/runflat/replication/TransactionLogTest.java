@@ -298,6 +298,33 @@ class TransactionLogTest {
                 .containsExactly(offset);
     }
 
+    /** The winner has the commit batch, but has not stored that it is committed. */
+    @Test
+    void forcedElectionKeepsATransactionWhoseCommitTheWinnerHas() {
+        long offset = appendRecord(NEW_VALUE);
+        cluster.waitForCatchUp(3);
+        second.process.pause();
+        long controlOffset = appendToLog(createControlBatch(true));
+        cluster.waitUntil(() -> third.getLog().getDurableOffset() > controlOffset);
+        third.crash();
+        second.process.resume();
+        cluster.commitIsr(1, 2);
+        appendRecord(OLD_VALUE);
+        endTransaction(true);
+        cluster.commitValues(FILLER);
+        first.crash();
+
+        third.start();
+        cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
+        cluster.electLeader(3, List.of(3));
+        cluster.waitUntil(() -> second.getLog().getEndEpoch() == cluster.leaderEpoch);
+
+        assertThat(third.getLog().getTransactionHistory().getLastStableOffset(Long.MAX_VALUE))
+                .isEqualTo(offset);
+        assertThat(second.getLog().getTransactionHistory().listOpenTransactions())
+                .isEmpty();
+    }
+
     private OffsetRange loseRange(long filePosition) throws IOException {
         commitFillers(1_500);
         second.crash();

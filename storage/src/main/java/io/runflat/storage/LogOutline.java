@@ -11,15 +11,14 @@ import java.util.List;
  *
  * @param firstBatchOffset a batch boundary at or below {@code startOffset}
  * @param contiguousEndOffset the first absent offset, or the end offset
- * @param unstableTransactions those without a committed control batch. Releases before 0.5.0 neither write nor read
- *     them
+ * @param openTransactions those without a control batch. Releases before 0.5.0 neither write nor read them
  */
 public record LogOutline(
         long startOffset,
         long firstBatchOffset,
         long contiguousEndOffset,
         List<EpochMarker> markers,
-        List<OpenTransaction> unstableTransactions) {
+        List<OpenTransaction> openTransactions) {
     public static LogOutline readFrom(ByteBuf input) {
         checkFormat(
                 input.isReadable(3 * Long.BYTES), "Log outline is too short: readableBytes=%s", input.readableBytes());
@@ -38,8 +37,7 @@ public record LogOutline(
 
     public ByteBuf writeTo(ByteBuf output) {
         output.writeLong(startOffset).writeLong(firstBatchOffset).writeLong(contiguousEndOffset);
-        return OpenTransaction.writeAll(
-                EpochMarkerCodec.writeEpochMarkersWithIds(output, markers), unstableTransactions);
+        return OpenTransaction.writeAll(EpochMarkerCodec.writeEpochMarkersWithIds(output, markers), openTransactions);
     }
 
     /**

@@ -20,9 +20,6 @@ public interface TransactionHistory extends AbortedBatches {
     /** Returns the producers with a transaction that has no control batch, in the order of their first offsets. */
     List<TransactionalProducer> listOpenTransactions();
 
-    /** Returns the transactions without a committed control batch, in the order of their first offsets. */
-    List<OpenTransaction> listUnstableTransactions();
-
     /**
      * Returns the lowest first offset of a transaction without a committed control batch, or {@code highWatermark} if
      * that is lower. The result may be below the log start.

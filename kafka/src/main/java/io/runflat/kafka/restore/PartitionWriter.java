@@ -70,7 +70,8 @@ final class PartitionWriter implements PartitionCopy.RecordSink {
     }
 
     private MemoryRecords encodeBatch(ProducerIdAndEpoch producer) throws IOException {
-        long baseTimestampMs = records.getFirst().timestampMs();
+        // The header takes no lower value, but a delta may be negative.
+        long baseTimestampMs = Math.max(records.getFirst().timestampMs(), RecordBatch.NO_TIMESTAMP);
         var bytes = new ByteBufferOutputStream(DefaultRecordBatch.RECORD_BATCH_OVERHEAD + collectedBytes);
         bytes.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
         try (var output =

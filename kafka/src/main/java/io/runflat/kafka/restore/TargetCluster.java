@@ -6,6 +6,7 @@ import io.runflat.metadata.TopicSetting;
 import io.runflat.replication.catalog.TopicCatalog;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,9 @@ final class TargetCluster implements AutoCloseable {
     private static final int TOPICS_PER_REQUEST = 500;
     private static final String RETENTION_MS = TopicSetting.RETENTION_MS.getName();
     private static final String RETENTION_BYTES = TopicSetting.RETENTION_BYTES.getName();
+
+    private static final List<TopicSetting> DELETING_SETTINGS =
+            List.of(TopicSetting.RETENTION_MS, TopicSetting.RETENTION_BYTES, TopicSetting.CLEANUP_POLICY);
 
     /** During the copy, a topic keeps the original timestamps, and accepts and retains the producer's own batches. */
     private static final Map<String, String> COPY_SETTINGS = Map.of(
@@ -87,10 +91,18 @@ final class TargetCluster implements AutoCloseable {
                 .collect(Collectors.toMap(ConfigEntry::name, ConfigEntry::value));
     }
 
-    /** Removes each inherited setting that is this cluster's default too, so that it follows later changes of that. */
-    private void removeEqualDefaults(TopicCatalog.Topic topic, Map<String, String> settings) {
-        Objects.requireNonNullElse(topic.inheritedNames(), List.<String>of())
-                .forEach(name -> settings.remove(name, topicDefaults.get(name)));
+    /**
+     * Removes each inherited setting that is this cluster's default too, so that it follows later changes of that. Adds
+     * each built-in default in place of which this cluster's would delete records.
+     */
+    private void adaptToDefaults(TopicCatalog.Topic topic, Map<String, String> settings) {
+        List<String> inheritedNames = new ArrayList<>(Objects.requireNonNullElse(topic.inheritedNames(), List.of()));
+        for (TopicSetting setting : DELETING_SETTINGS) {
+            if (settings.putIfAbsent(setting.getName(), TopicConfig.DEFAULT.getValue(setting)) == null) {
+                inheritedNames.add(setting.getName());
+            }
+        }
+        inheritedNames.forEach(name -> settings.remove(name, topicDefaults.get(name)));
     }
 
     private NewTopic createRequest(TopicCatalog.Topic topic) {
@@ -98,7 +110,7 @@ final class TargetCluster implements AutoCloseable {
         // These name the former brokers.
         settings.remove(TopicSetting.LEADER_THROTTLED_REPLICAS.getName());
         settings.remove(TopicSetting.FOLLOWER_THROTTLED_REPLICAS.getName());
-        removeEqualDefaults(topic, settings);
+        adaptToDefaults(topic, settings);
         settings.putAll(COPY_SETTINGS);
         return new NewTopic(topic.name(), topic.partitionCount(), (short) topic.replicationFactor()).configs(settings);
     }
@@ -111,7 +123,7 @@ final class TargetCluster implements AutoCloseable {
             for (TopicCatalog.Topic topic : part) {
                 Map<String, String> settings = computeFinalSettings(topic, problems);
                 extendRetentionTime(topic.name(), settings, copyDurationMs, problems);
-                removeEqualDefaults(topic, settings);
+                adaptToDefaults(topic, settings);
                 changes.put(
                         new ConfigResource(ConfigResource.Type.TOPIC, topic.name()),
                         COPY_SETTINGS.keySet().stream()

@@ -191,6 +191,19 @@ class PartitionCopyTest {
     }
 
     @Test
+    void keepsATimestampBefore1970() throws IOException {
+        ByteBuf batch = createBatch(0, 0, 1, NO_PRODUCER);
+        RecordBatches.setLogAppendTime(batch, 0, -86_400_000);
+        bucket.uploadBatches(List.of(batch), 0, 0);
+
+        copyPartition(List.of());
+
+        assertThat(sentBatches.getFirst().records())
+                .extracting(Record::timestamp)
+                .containsExactly(-86_400_000L);
+    }
+
+    @Test
     void unreadableObjectIsReportedAndDoesNotEndTheRestore() throws IOException {
         bucket.rejectedKey = bucket.uploadBatches(List.of(createBatch(0, 0, 2, NO_PRODUCER)), 0, 0);
         bucket.uploadBatches(List.of(createBatch(0, 2, 4, NO_PRODUCER)), 0, 0);

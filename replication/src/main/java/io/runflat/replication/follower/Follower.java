@@ -233,7 +233,7 @@ public final class Follower implements LogComparison.Listener {
         if (!replica.hasMissedForcedElection() && replica.isAdmitted()) {
             return;
         }
-        leaderTransactions = leaderLog.unstableTransactions();
+        leaderTransactions = leaderLog.openTransactions();
         EpochMarker conflict = log.findConflictingEpochMarker(leaderLog.markers());
         if (conflict != null) {
             LOG.warn("Two metadata histories have assigned leader epoch {} of {}", conflict.epoch(), replica);

@@ -84,13 +84,6 @@ public final class TransactionTable implements TransactionHistory {
     }
 
     @Override
-    public List<OpenTransaction> listUnstableTransactions() {
-        return unstableTransactions.entrySet().stream()
-                .map(entry -> new OpenTransaction(entry.getValue(), entry.getKey()))
-                .toList();
-    }
-
-    @Override
     public long getLastStableOffset(long highWatermark) {
         return unstableTransactions.isEmpty()
                 ? highWatermark

@@ -272,7 +272,9 @@ final class WalBackedLog implements PartitionLog {
                 state.getFirstBatchOffset(),
                 Math.min(ranges.findFirstAbsentOffset(), getEndOffset()),
                 state.epochs.listEpochMarkers(Long.MAX_VALUE),
-                getTransactionHistory().listUnstableTransactions());
+                getTransactionHistory().listOpenTransactions().stream()
+                        .map(producer -> new OpenTransaction(producer.producerId(), producer.firstOffset()))
+                        .toList());
     }
 
     @Override
