@@ -24,4 +24,4 @@ succeeds on a broker that only expects the leadership: it waits for up to 1 s, a
 
 **Tests.** `MembershipApisTest.replacedCoordinatorClosesTheConnectionInsteadOfNamingItself` and `avoidsLoadingErrorWhereClientsDoNotExpectIt`.
 
-**Not covered.** A broker that is cut off and names another replaced coordinator. That depends on its isolation.
+A broker in a [minority](../decisions/network-minority.md) names no other replaced coordinator either.

@@ -15,9 +15,11 @@ import io.runflat.control.protocol.ControllerServices;
 import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.Impairment;
+import io.runflat.metadata.NetworkMinority;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.transport.ConnectionListener;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -510,6 +512,60 @@ class ImpairmentTest {
 
         cluster.network.unblockAllLinks();
         cluster.waitUntil(() -> !isIsolated(1), 3_000);
+    }
+
+    @Test
+    void brokerThatLeadsAnUnreplicatedPartitionIsCutOffFromTheOthersOnly() {
+        startCluster(3);
+        PartitionId unreplicatedId = cluster.createAllMembersPartition("unreplicated", 1);
+        cluster.scheduler.runForMs(1_000);
+        PartitionInfo replicated = cluster.getPartition(partitionId);
+        PartitionInfo unreplicated = cluster.getPartition(unreplicatedId);
+
+        cutOffBrokers(List.of(1), List.of(2, 3));
+
+        cluster.waitUntil(() -> new NetworkMinority(Set.of(1)).equals(getMinority(1)), 2_000);
+        assertThat(getMinority(1).isCutOffFrom(replicated)).isTrue();
+        assertThat(getMinority(1).isCutOffFrom(unreplicated)).isFalse();
+        assertThat(isIsolated(1)).isFalse();
+
+        cluster.network.unblockAllLinks();
+        cluster.waitUntil(() -> getMinority(1) == null, 3_000);
+    }
+
+    @Test
+    void peersThatAreCutOffTogetherFormAMinority() {
+        startCluster(4);
+
+        cutOffBrokers(List.of(1, 4), List.of(2, 3));
+
+        NetworkMinority expected = new NetworkMinority(Set.of(1, 4));
+        cluster.waitUntil(() -> expected.equals(getMinority(1)) && expected.equals(getMinority(4)), 2_000);
+        assertThat(getMinority(2)).isNull();
+    }
+
+    @Test
+    void lossOfTheControllersAndOneOfThreeBrokersLeavesNoMinority() {
+        startCluster(3);
+        cluster.controllerProcesses.values().forEach(process -> process.crash());
+        cluster.getBroker(3).process.crash();
+        cluster.scheduler.runForMs(10_000);
+        assertThat(getMinority(1)).isNull();
+    }
+
+    private void cutOffBrokers(List<Integer> brokerIds, List<Integer> otherIds) {
+        List<Endpoint> others = new ArrayList<>(TestCluster.VOTERS.values());
+        otherIds.forEach(otherId -> others.add(getEndpoint(otherId)));
+        for (int brokerId : brokerIds) {
+            for (Endpoint other : others) {
+                cluster.network.blockLink(getEndpoint(brokerId), other);
+                cluster.network.blockLink(other, getEndpoint(brokerId));
+            }
+        }
+    }
+
+    private NetworkMinority getMinority(int brokerId) {
+        return cluster.getBroker(brokerId).lifecycle.getPeerMonitor().getMinority();
     }
 
     @Test

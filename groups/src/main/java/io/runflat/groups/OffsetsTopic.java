@@ -155,6 +155,9 @@ final class OffsetsTopic {
             return new CoordinatorLookup.Unavailable(missingReason);
         }
         PartitionInfo partition = Objects.requireNonNull(image.findPartition(partitionId));
+        if (shards.isCutOffFrom(partition)) {
+            return new CoordinatorLookup.Unconfirmed();
+        }
         BrokerInfo leader = image.brokers().get(partition.leader());
         return leader == null || leader.fenced()
                 ? new CoordinatorLookup.Unavailable(

@@ -3,6 +3,7 @@ package io.runflat.groups;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.NetworkMinority;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendRequest;
 import io.runflat.replication.Confirmation;
@@ -24,6 +25,7 @@ final class FakeShard implements Shard, Shards {
     final Map<PartitionId, Partition> dataReplicas = new HashMap<>();
     boolean isLeaseRenewed = true;
     boolean hasLease = true;
+    NetworkMinority minority;
 
     FakeShard(EventLoop loop, Partition replica, Supplier<ClusterImage> image) {
         this.loop = loop;
@@ -49,6 +51,11 @@ final class FakeShard implements Shard, Shards {
     @Override
     public ClusterImage getImage() {
         return image.get();
+    }
+
+    @Override
+    public NetworkMinority getMinority() {
+        return minority;
     }
 
     @Override

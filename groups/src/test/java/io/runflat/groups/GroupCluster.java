@@ -28,6 +28,7 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.Impairment;
+import io.runflat.metadata.NetworkMinority;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicCreation;
@@ -175,6 +176,12 @@ public final class GroupCluster {
 
     public void expireLease(int brokerId) {
         shards.get(brokerId).hasLease = false;
+    }
+
+    /** The broker reaches no other node, but is not isolated. */
+    public void putIntoMinority(int brokerId) {
+        expireLease(brokerId);
+        shards.get(brokerId).minority = new NetworkMinority(Set.of(brokerId));
     }
 
     /** The broker learns of no later election, but its clients still reach it. */

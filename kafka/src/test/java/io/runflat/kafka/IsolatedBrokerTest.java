@@ -2,14 +2,18 @@ package io.runflat.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.metadata.NetworkMinority;
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +100,36 @@ class IsolatedBrokerTest {
         client.sendRequest(selectsAllTopics ? request.setTopics(null) : request, 6);
 
         assertThat(client.isClosedWithin(100)).isTrue();
+    }
+
+    @Test
+    void namesNoLeaderOfACutOffPartitionAndClosesTheConnection() {
+        broker.createTopic("topic", 1);
+        assertThat(describePartition().leaderId()).isEqualTo(1);
+        broker.minority = new NetworkMinority(Set.of(1, 4));
+
+        MetadataResponsePartition partition = describePartition();
+
+        assertThat(partition.errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+        assertThat(partition.leaderId()).isEqualTo(-1);
+        assertThat(client.isClosedWithin(100)).isTrue();
+    }
+
+    @Test
+    void namesTheLeaderOfAPartitionWhoseIsrIsInTheMinority() {
+        broker.createTopic("topic", 1);
+        broker.minority = new NetworkMinority(Set.of(1, 2, 3));
+
+        assertThat(describePartition().leaderId()).isEqualTo(1);
+        assertThat(client.isClosedWithin(100)).isFalse();
+    }
+
+    private MetadataResponsePartition describePartition() {
+        return client.callApi(createTopicRequest(), 13, MetadataResponseData.class)
+                .topics()
+                .find("topic")
+                .partitions()
+                .getFirst();
     }
 
     private static MetadataRequestData createTopicRequest() {

@@ -25,6 +25,7 @@ import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
+import io.runflat.metadata.NetworkMinority;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicCreation;
@@ -78,6 +79,7 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
     ClientInput clientInput;
     boolean leaseHeld = true;
     boolean isolated;
+    NetworkMinority minority;
 
     private final List<FakeShard> shards =
             IntStream.range(0, 3).mapToObj(FakeShard::new).toList();
@@ -212,6 +214,11 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
     @Override
     public void setClientInput(ClientInput input) {
         clientInput = input;
+    }
+
+    @Override
+    public NetworkMinority getMinority() {
+        return minority;
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.runflat.control.protocol.PeerProbe;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.NetworkMinority;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;
@@ -18,8 +19,10 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -62,6 +65,7 @@ public final class PeerMonitor {
     private final LoadMeter load;
     private final PeerCounts peerCounts;
     private volatile Consumer<Boolean> isolationListener = _ -> {};
+    private volatile Consumer<@Nullable NetworkMinority> minorityListener = _ -> {};
     private volatile Runnable unresponsivePeerListener = () -> {};
     private volatile Supplier<List<PartitionId>> stalledPartitionSupplier = List::of;
     private volatile LongSupplier clientBytesSupplier = () -> 0;
@@ -72,6 +76,7 @@ public final class PeerMonitor {
     private long leaselessMs;
     private boolean isClosed;
     private volatile boolean isolated;
+    private volatile @Nullable NetworkMinority minority;
 
     PeerMonitor(int brokerId, EventLoop loop, Transport transport, WallClocks wallClocks, ImagePublisher publisher) {
         this.brokerId = brokerId;
@@ -107,6 +112,16 @@ public final class PeerMonitor {
     /** {@code listener} gets each change of {@link #isIsolated}, on the control loop. */
     public void setIsolationListener(Consumer<Boolean> listener) {
         isolationListener = listener;
+    }
+
+    /** Returns null unless this broker has no lease and is in a {@link NetworkMinority}. */
+    public @Nullable NetworkMinority getMinority() {
+        return minority;
+    }
+
+    /** {@code listener} gets each change of {@link #getMinority}, on the control loop. */
+    public void setMinorityListener(Consumer<@Nullable NetworkMinority> listener) {
+        minorityListener = listener;
     }
 
     /**
@@ -162,7 +177,9 @@ public final class PeerMonitor {
         if (elapsedMs % LoadMeter.INTERVAL_MS == 0) {
             load.takeSample(shardCpuSupplier.getAsLong(), clientBytesSupplier.getAsLong());
         }
+        leaselessMs = publisher.hasLease() ? 0 : leaselessMs + ControllerLink.TICK_MS;
         updateIsolation();
+        updateMinority();
     }
 
     /** Probes exactly the peers that are unfenced. Brokers of the initial cluster version do not answer probes. */
@@ -264,8 +281,35 @@ public final class PeerMonitor {
         }
     }
 
+    private void updateMinority() {
+        NetworkMinority newMinority = leaselessMs < ISOLATION_DELAY_MS ? null : findMinority();
+        if (Objects.equals(minority, newMinority)) {
+            return;
+        }
+        minority = newMinority;
+        minorityListener.accept(newMinority);
+        if (newMinority != null) {
+            LOG.warn(
+                    "Broker {} has no lease from a controller and reaches only brokers {}. It sends the clients of"
+                            + " partitions that need other brokers elsewhere",
+                    brokerId,
+                    new TreeSet<>(newMinority.brokerIds()));
+        } else {
+            LOG.info("Broker {} reaches a controller or a majority of its peers again", brokerId);
+        }
+    }
+
+    private @Nullable NetworkMinority findMinority() {
+        Set<Integer> reachableIds = new HashSet<>(Set.of(brokerId));
+        links.forEach((peerId, link) -> {
+            if (!link.isUnreachable()) {
+                reachableIds.add(peerId);
+            }
+        });
+        return 2 * reachableIds.size() <= links.size() + 1 ? new NetworkMinority(reachableIds) : null;
+    }
+
     private void updateIsolation() {
-        leaselessMs = publisher.hasLease() ? 0 : leaselessMs + ControllerLink.TICK_MS;
         String reason = leaselessMs < ISOLATION_DELAY_MS ? null : findIsolationReason();
         if (isolated == (reason != null)) {
             return;

@@ -2,7 +2,10 @@ package io.runflat.replication;
 
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.NetworkMinority;
+import io.runflat.metadata.PartitionInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The broker's shards. Thread-safe. */
 public interface Shards {
@@ -20,6 +23,17 @@ public interface Shards {
      */
     default boolean isIsolated() {
         return false;
+    }
+
+    /** Returns null unless the broker has no lease and is in a {@link NetworkMinority}. */
+    default @Nullable NetworkMinority getMinority() {
+        return null;
+    }
+
+    /** Returns whether the clients of {@code partition} must ask another broker for its leader. */
+    default boolean isCutOffFrom(PartitionInfo partition) {
+        NetworkMinority minority = getMinority();
+        return isIsolated() || (minority != null && minority.isCutOffFrom(partition));
     }
 
     /**

@@ -3,8 +3,10 @@ package io.runflat.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.metadata.CommitRule;
+import io.runflat.metadata.NetworkMinority;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -222,6 +224,19 @@ class LeadershipConfirmationTest {
         assertThat(rejected.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
 
         leader.setIsolated(false);
+        assertThat(isConfirmed()).isTrue();
+        cluster.commitValues(2);
+    }
+
+    @Test
+    void leaderInAMinorityServesOnlyIfItsIsrIsReachable() {
+        leader.setMinority(new NetworkMinority(Set.of(1, 4)));
+        assertThat(isConfirmed()).isFalse();
+        TestBroker.AppendResult rejected = leader.append(1);
+        cluster.scheduler.runForMs(500);
+        assertThat(rejected.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+
+        leader.setMinority(new NetworkMinority(Set.of(1, 2, 3)));
         assertThat(isConfirmed()).isTrue();
         cluster.commitValues(2);
     }

@@ -20,6 +20,7 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.Impairment;
 import io.runflat.metadata.LoadReport;
+import io.runflat.metadata.NetworkMinority;
 import io.runflat.replication.catalog.CatalogExporter;
 import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.replication.load.LoadReporter;
@@ -302,6 +303,10 @@ final class TestBroker {
         var reporter = new LoadReporter(id, shardLoop, manager.getLoadSources(), List.of(directory), channel);
         execute(() -> reporter.applyImage(manager.getImage(), () -> {}));
         return scheduler.runUntilComplete(report);
+    }
+
+    void setMinority(NetworkMinority minority) {
+        manager.setMinority(minority);
     }
 
     void setIsolated(boolean isolated) {

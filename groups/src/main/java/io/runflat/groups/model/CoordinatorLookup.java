@@ -8,6 +8,6 @@ public sealed interface CoordinatorLookup {
     /** The client may retry. */
     record Unavailable(String reason) implements CoordinatorLookup {}
 
-    /** This broker's metadata names itself, but it may have been replaced. The client must ask another broker. */
+    /** The coordinator in this broker's metadata may have been replaced. The client must ask another broker. */
     record Unconfirmed() implements CoordinatorLookup {}
 }

@@ -319,6 +319,11 @@ public final class InFlightRequest implements RequestContext, Permissions.Denial
         responder.writeBody(body, null);
     }
 
+    /** Closes the connection after the response of a later {@link #sendResponse}, which may wait for memory. */
+    public void closeAfterResponse(String reason) {
+        responder.closeAfterResponse(reason);
+    }
+
     /** Completes the request and then closes the connection. */
     void sendLastResponse(ApiMessage response, String closeReason) {
         responder.encodeResponse(response, closeReason);

@@ -27,6 +27,7 @@ final class Responder {
     private final ResponseQueue responses;
     private final QueuedResponse queuedResponse;
     private volatile boolean isRevoked;
+    private volatile @Nullable String defaultCloseReason;
 
     Responder(
             ClientConnection connection,
@@ -83,6 +84,11 @@ final class Responder {
         }
     }
 
+    /** Must precede the response. */
+    void closeAfterResponse(String reason) {
+        defaultCloseReason = reason;
+    }
+
     void encodeResponse(ApiMessage response, @Nullable String closeReason) {
         MeasuredBody body = measureBody(response);
         if (body != null) {
@@ -123,8 +129,10 @@ final class Responder {
             closeConnection("cannot encode the response to " + this + ": " + e);
             return;
         }
-        completeRequest(
-                new Outcome(segments, Integer.BYTES + segments.getFirst().getInt(0), closeReason));
+        completeRequest(new Outcome(
+                segments,
+                Integer.BYTES + segments.getFirst().getInt(0),
+                closeReason == null ? defaultCloseReason : closeReason));
     }
 
     void sendEncodedBody(byte[] body) {

@@ -7,6 +7,7 @@ import io.runflat.kafka.api.MetadataBarrier;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.config.KafkaServerConfig;
+import io.runflat.kafka.connection.InFlightRequest;
 import io.runflat.kafka.memory.ClientMemoryBudget;
 import io.runflat.kafka.protocol.BrokerAddress;
 import io.runflat.kafka.protocol.ResponseElements;
@@ -14,6 +15,8 @@ import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.NetworkMinority;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.TopicNames;
 import io.runflat.metadata.security.AclOperation;
@@ -88,7 +91,12 @@ public final class MetadataApis implements ApiFamily {
                     // A new topic can have any number of partitions.
                     rejections -> context.buildResponse(
                             countItems(shards.getImage(), topics),
-                            () -> createResponse(shards.getImage(), request, context, rejections)));
+                            () -> createResponse(shards.getImage(), shards.getMinority(), request, context, rejections)));
+            return;
+        }
+        NetworkMinority minority = shards.getMinority();
+        if (minority != null) {
+            context.buildResponse(itemCount, () -> createResponse(image, minority, request, context, Map.of()));
             return;
         }
         MetadataCache.Key key = new MetadataCache.Key(
@@ -136,7 +144,7 @@ public final class MetadataApis implements ApiFamily {
             ClusterImage image, MetadataCache.Key key, MetadataRequestData request, RequestContext context) {
         byte[] body = cache.findBody(image, key);
         if (body == null) {
-            MetadataResponseData response = createResponse(image, request, context, Map.of());
+            MetadataResponseData response = createResponse(image, null, request, context, Map.of());
             body = MessageUtil.toByteBufferAccessor(response, context.getVersion())
                     .buffer()
                     .array();
@@ -169,6 +177,7 @@ public final class MetadataApis implements ApiFamily {
 
     private MetadataResponseData createResponse(
             ClusterImage image,
+            @Nullable NetworkMinority minority,
             MetadataRequestData request,
             RequestContext context,
             Map<String, Errors> creationRejections) {
@@ -182,10 +191,15 @@ public final class MetadataApis implements ApiFamily {
         Permissions permissions = context.getPermissions();
         TopicDescriber describer =
                 cache.internDescriber(context.getListenerName(), TopicDescriber.create(image, brokers));
-        Function<TopicInfo, MetadataResponseTopic> describeTopic = request.includeTopicAuthorizedOperations()
-                ? describer::describeTopic
-                : topic -> new EncodedTopic(
-                        cache.encodeTopic(topic, describer, context.getListenerName(), context.getVersion()));
+        Function<TopicInfo, MetadataResponseTopic> describeTopic;
+        if (minority != null) {
+            describeTopic = topic -> describeTopicInMinority(topic, describer, minority, context);
+        } else if (request.includeTopicAuthorizedOperations()) {
+            describeTopic = describer::describeTopic;
+        } else {
+            describeTopic = topic -> new EncodedTopic(
+                    cache.encodeTopic(topic, describer, context.getListenerName(), context.getVersion()));
+        }
         response.setTopics(new MetadataResponseData.MetadataResponseTopicCollection(
                 selectsAllTopics(request, context)
                         ? image.topics().size()
@@ -220,6 +234,23 @@ public final class MetadataApis implements ApiFamily {
             response.setClusterAuthorizedOperations(context.getPermissions().getClusterOperations());
         }
         return response;
+    }
+
+    /**
+     * Names no leader for a partition that is cut off, so that the client stops reconnecting to its former one. The
+     * connection then closes, since a client repeats its Metadata request on an open connection.
+     */
+    private static MetadataResponseTopic describeTopicInMinority(
+            TopicInfo topic, TopicDescriber describer, NetworkMinority minority, RequestContext context) {
+        MetadataResponseTopic description = describer.describeTopic(topic);
+        for (MetadataResponseData.MetadataResponsePartition partition : description.partitions()) {
+            if (minority.isCutOffFrom(topic.partitions().get(partition.partitionIndex()))) {
+                partition.setErrorCode(Errors.LEADER_NOT_AVAILABLE.code()).setLeaderId(PartitionInfo.NO_BROKER);
+                ((InFlightRequest) context)
+                        .closeAfterResponse("this broker is cut off from a partition, so another one must name its leader");
+            }
+        }
+        return description;
     }
 
     private MetadataResponseTopic describeMissingTopic(

@@ -18,16 +18,13 @@ public record LeaderHint(BrokerAddress leader, int leaderEpoch) {
     }
 
     /**
-     * Returns null unless the partition has a leader that the client can reach. An isolated broker gives no hint:
+     * Returns null unless the partition has a leader that the client can reach. A cut-off broker gives no hint:
      * librdkafka would accept the outdated leader and skip its Metadata request.
      */
     public static @Nullable LeaderHint findHint(Shards shards, PartitionId partitionId, String listenerName) {
-        if (shards.isIsolated()) {
-            return null;
-        }
         ClusterImage image = shards.getImage();
         PartitionInfo info = image.findPartition(partitionId);
-        if (info == null) {
+        if (info == null || shards.isCutOffFrom(info)) {
             return null;
         }
         BrokerAddress leader = BrokerAddress.findLiveBroker(image, info.leader(), listenerName);

@@ -411,6 +411,17 @@ class MembershipApisTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void brokerInAMinorityNamesNoCoordinatorOutsideIt(int keyType) {
+        cluster.moveCoordinator(1);
+        assertThat(findCoordinator(keyType, 3).nodeId()).isEqualTo(1);
+
+        cluster.putIntoMinority(0);
+
+        assertThatThrownBy(() -> findCoordinator(keyType, 3)).hasMessageContaining("another one must answer");
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {7, 9})
     void offsetFetchOnAFormerCoordinatorHasThePartitionErrorThatLibrdkafkaRetries(int version) {
         client.hasJoinedGroup = true;

@@ -10,6 +10,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.control.protocol.AlterPartitionsRequest.Action;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.NetworkMinority;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.PartitionError;
@@ -106,7 +107,7 @@ public final class Leader implements OutboundStream.Listener {
 
     /** Returns whether the leader has a read lease, from the controller or from the ISR. */
     public boolean isConfirmed() {
-        return !shard.areReadsStopped() && !shard.isIsolated() && (shard.hasLease() || streams.isFollowedByIsr());
+        return !shard.areReadsStopped() && !isCutOff() && (shard.hasLease() || streams.isFollowedByIsr());
     }
 
     /** See {@link io.runflat.replication.Partition#confirmLeadershipAfter}. */
@@ -185,7 +186,13 @@ public final class Leader implements OutboundStream.Listener {
 
     /** Returns whether enough ISR members are up. Full ones count, since they store the end of a transaction. */
     public boolean canCommit() {
-        return enoughMembers && !shard.isIsolated();
+        return enoughMembers && !isCutOff();
+    }
+
+    /** See {@link io.runflat.replication.Shards#isCutOffFrom}. */
+    private boolean isCutOff() {
+        NetworkMinority minority = shard.getMinority();
+        return shard.isIsolated() || (minority != null && minority.isCutOffFrom(replica.getInfo()));
     }
 
     /** Returns whether enough ISR members are up and not full. New records are rejected at once otherwise. */

@@ -9,6 +9,7 @@ import io.runflat.lifecycle.MetadataListener;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.MetadataDelta;
+import io.runflat.metadata.NetworkMinority;
 import io.runflat.replication.ClientInput;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
@@ -36,6 +37,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The entry point of the replication module: one shard for each event loop, all following the metadata. */
 public final class ReplicaManager implements Shards, MetadataListener {
@@ -166,6 +168,15 @@ public final class ReplicaManager implements Shards, MetadataListener {
 
     public void setIsolated(boolean isolated) {
         contexts.forEach(context -> context.setIsolated(isolated));
+    }
+
+    public void setMinority(@Nullable NetworkMinority minority) {
+        contexts.forEach(context -> context.setMinority(minority));
+    }
+
+    @Override
+    public @Nullable NetworkMinority getMinority() {
+        return contexts.getFirst().getMinority();
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.runflat.common.EventLoop;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.MetadataDelta;
+import io.runflat.metadata.NetworkMinority;
 import io.runflat.storage.RemoteLogStore;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -55,6 +56,7 @@ public final class ShardContext {
     private volatile boolean hasWaitingBarriers;
     private volatile boolean readsStopped;
     private volatile boolean isolated;
+    private volatile @Nullable NetworkMinority minority;
 
     public ShardContext(
             int brokerId,
@@ -211,6 +213,16 @@ public final class ShardContext {
     /** See {@link io.runflat.replication.Shards#isIsolated}. Thread-safe. */
     public boolean isIsolated() {
         return isolated;
+    }
+
+    /** Thread-safe. */
+    public void setMinority(@Nullable NetworkMinority newMinority) {
+        minority = newMinority;
+    }
+
+    /** See {@link io.runflat.replication.Shards#getMinority}. Thread-safe. */
+    public @Nullable NetworkMinority getMinority() {
+        return minority;
     }
 
     public boolean areReadsStopped() {

@@ -39,6 +39,9 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
         if (node.getLifecycle().getPeerMonitor().isIsolated()) {
             return Optional.of("the broker is cut off from the controllers and sends its clients elsewhere");
         }
+        if (node.getLifecycle().getPeerMonitor().getMinority() != null) {
+            return Optional.of("the broker is cut off from the controllers and from at least half of the brokers");
+        }
         boolean haveAllFailed =
                 node.getDirectories().stream().allMatch(directory -> directory.getHealth() == DirectoryHealth.FAILED);
         return haveAllFailed ? Optional.of("every directory of log.dirs has failed") : Optional.empty();

@@ -110,6 +110,7 @@ public final class BrokerNode {
         }
         clientChannel = storeChannel;
         lifecycle.getPeerMonitor().setIsolationListener(replicaManager::setIsolated);
+        lifecycle.getPeerMonitor().setMinorityListener(replicaManager::setMinority);
         lifecycle.getPeerMonitor().setStalledPartitionSupplier(replicaManager::getStalledPartitions);
         for (DataDirectory directory : directories) {
             for (int index = 0; index < environment.shardLoops().size(); index++) {
