@@ -13,6 +13,7 @@ import io.runflat.storage.HeldRange;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.ReadStatus;
 import io.runflat.testkit.file.DiskSnapshot;
+import io.runflat.testkit.store.SimulatedObjectStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CompactionTest {
     private static final int KEY_COUNT = 10;
@@ -305,6 +307,33 @@ class CompactionTest {
         cluster.publishImage();
         cluster.waitForCatchUp(3);
         assertThat(third.readRecords()).isEqualTo(first.readRecords());
+    }
+
+    @Test
+    @ExpectedToFail(value = "old-disk-serves-deleted-key-after-eviction", withExceptions = AssertionError.class)
+    void replicaThatReturnsAfterTheEvictionOfAPurgedRangeServesNoDeletedValue() {
+        purgeTombstoneWithoutThird();
+        SimulatedObjectStore store = new SimulatedObjectStore(cluster.scheduler);
+        for (TestBroker broker : List.of(first, second)) {
+            broker.renewsLease = true;
+            broker.connectObjectStore(store);
+        }
+        configureTopic("cleanup.policy", "delete");
+        configureTopic("remote.storage.enable", "true");
+        configureTopic("local.retention.ms", "1000");
+        cluster.scheduler.runUntil(
+                () -> first.getLog().getSizeBytes() == 0 && second.getLog().getSizeBytes() == 0, 60_000);
+        configureTopic("local.retention.ms", "3600000");
+
+        cluster.replicas = List.of(1, 2, 3);
+        third.renewsLease = true;
+        third.start();
+        third.connectObjectStore(store);
+        cluster.publishImage();
+        cluster.waitForCatchUp(3);
+        cluster.scheduler.runForMs(20_000);
+
+        assertThat(third.readRecords()).doesNotContain(OLD_VALUE);
     }
 
     @Test

@@ -91,7 +91,8 @@ public final class MetadataApis implements ApiFamily {
                     // A new topic can have any number of partitions.
                     rejections -> context.buildResponse(
                             countItems(shards.getImage(), topics),
-                            () -> createResponse(shards.getImage(), shards.getMinority(), request, context, rejections)));
+                            () -> createResponse(
+                                    shards.getImage(), shards.getMinority(), request, context, rejections)));
             return;
         }
         NetworkMinority minority = shards.getMinority();
@@ -247,7 +248,8 @@ public final class MetadataApis implements ApiFamily {
             if (minority.isCutOffFrom(topic.partitions().get(partition.partitionIndex()))) {
                 partition.setErrorCode(Errors.LEADER_NOT_AVAILABLE.code()).setLeaderId(PartitionInfo.NO_BROKER);
                 ((InFlightRequest) context)
-                        .closeAfterResponse("this broker is cut off from a partition, so another one must name its leader");
+                        .closeAfterResponse(
+                                "this broker is cut off from a partition, so another one must name its leader");
             }
         }
         return description;
