@@ -5,7 +5,7 @@
 
   <groupId>io.runflat</groupId>
   <artifactId>runflat</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>A replicated log broker that speaks the Kafka protocol and keeps its latency when a disk stalls</description>
 

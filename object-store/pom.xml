@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.runflat</groupId>
     <artifactId>runflat</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
 
   <artifactId>runflat-object-store</artifactId>

@@ -5,7 +5,7 @@ apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 resources: [controllers.yaml, brokers.yaml]
 images:
-  - {name: runflat, newName: runflat, newTag: 0.4.0}
+  - {name: runflat, newName: runflat, newTag: 0.5.0}
 configMapGenerator:
   - name: runflat
     files: [controller.properties, broker.properties]
