@@ -75,6 +75,9 @@ final class EmulatedStorage {
     private final Map<TestDirectory, Integer> capacitiesMib = new HashMap<>();
     private final Map<PartitionId, Integer> sizesMib = new HashMap<>();
     private final Map<ReplicaId, Log> logs = new LinkedHashMap<>();
+    /** Under {@code retain.unassigned.logs}, a replica that is added again reopens its log, as in {@code ShardLogs}. */
+    private final Map<ReplicaId, TestDirectory> retainedDirectories = new HashMap<>();
+
     private BrokerOverrides reportedOverrides = BrokerOverrides.EMPTY;
     private long lastReportMs;
 
@@ -236,15 +239,18 @@ final class EmulatedStorage {
     }
 
     private void updateLogs(ClusterImage image) {
+        logs.forEach((id, log) -> retainedDirectories.put(id, log.directory));
+        retainedDirectories.keySet().removeIf(id -> !image.overrides().retainsUnassignedLogs(id.brokerId()));
         logs.keySet()
                 .removeIf(
                         id -> !image.findPartition(id.partitionId()).replicas().contains(id.brokerId()));
         for (PartitionId partitionId : partitionIds) {
             for (int brokerId : image.findPartition(partitionId).replicas()) {
-                logs.computeIfAbsent(new ReplicaId(partitionId, brokerId), _ -> {
+                logs.computeIfAbsent(new ReplicaId(partitionId, brokerId), id -> {
                     copyCount++;
                     var target = image.placements().findDirectoryTarget(partitionId, brokerId);
-                    return new Log(selectDirectory(brokerId, target == null ? null : target.directoryId()), 0);
+                    TestDirectory directory = selectDirectory(brokerId, target == null ? null : target.directoryId());
+                    return new Log(retainedDirectories.getOrDefault(id, directory), 0);
                 });
             }
         }

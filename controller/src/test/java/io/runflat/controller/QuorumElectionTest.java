@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition with the default {@code commit.rule=quorum} on brokers 1 to 3, which broker 1 leads. */
 class QuorumElectionTest {
@@ -124,6 +125,25 @@ class QuorumElectionTest {
         assertThat(AwaitedReplicas.findAwaitedBrokers(
                         getPartition(), cluster.getImage().brokers()))
                 .containsExactly(1, 2);
+    }
+
+    /** Brokers 1 and 4 fail together, as one rack does. Each commit needs two of the targets 4, 2 and 3. */
+    @Test
+    @ExpectedToFail(value = "quorum-3-rack-failure-during-move", withExceptions = AssertionError.class)
+    void electsALeaderAfterTheSourceAndTheDestinationOfAMoveFail() {
+        var reassignment = new AlterReassignmentsRequest.Reassignment(partitionId, List.of(4, 2, 3));
+        cluster.send(new AlterReassignmentsRequest(List.of(reassignment), true));
+        cluster.send(cluster.createProposal(partitionId, Action.CHANGE_ISR, List.of(1, 2, 3, 4), List.of(4)));
+        assertThat(getPartition().isr()).containsExactlyInAnyOrder(1, 2, 3, 4);
+
+        cluster.getBroker(4).process.crash();
+        cluster.crashBroker(1);
+        cluster.waitUntil(() -> cluster.isFenced(4), 100);
+        reportOffset(2, 10);
+        reportOffset(3, 11);
+        cluster.scheduler.runForMs(OBSERVATION_MS);
+
+        assertThat(getPartition().leader()).as("leader of %s", getPartition()).isEqualTo(3);
     }
 
     @Test

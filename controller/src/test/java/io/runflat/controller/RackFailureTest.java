@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The partition is on brokers 1 to 3, in three racks. The rack of broker 3 fails. */
 class RackFailureTest extends SubstituteFixture {
@@ -178,6 +179,19 @@ class RackFailureTest extends SubstituteFixture {
             assertThat(substitute.brokerId()).isIn(4, 8, 12);
             assertThat(substitute.role()).isEqualTo(PERMANENT);
         });
+    }
+
+    /** Brokers 2 and 3 form one rack, which keeps running. The other rack has the spare brokers 4 and 5. */
+    @Test
+    @ExpectedToFail(value = "quorum-4-substitutes-rotate-forever", withExceptions = AssertionError.class)
+    void keepsTheSubstituteOfAReplicaThatSharedItsRack() {
+        startCluster(5, brokerId -> brokerId == 2 || brokerId == 3 ? "b" : "a");
+        cluster.crashBroker(3);
+        int substituteId = admitSubstitute();
+
+        runForMs(GRACE_PERIOD_MS / 2);
+
+        assertThat(getSubstitutes()).containsExactly(new Substitute(substituteId, 3, TEMPORARY));
     }
 
     private static String getRack(int brokerId) {

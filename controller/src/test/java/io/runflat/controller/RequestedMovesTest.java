@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drains, rebalances and directory changes on brokers with limited space. Nothing moves without a request. */
 class RequestedMovesTest {
@@ -322,6 +323,44 @@ class RequestedMovesTest {
         storage.drainBroker(2);
 
         assertThat(storage.listAssignments()).containsOnly(List.of(1, 4));
+    }
+
+    /** Sends the settings of a first {@code broker drain 2} while broker 3 restarts. */
+    @Test
+    @ExpectedToFail(value = "ops-3-drain-breaks-racks-during-restart", withExceptions = AssertionError.class)
+    void drainKeepsRacksDistinctIfItStartsDuringARestart() {
+        storage.addBroker(1, "a", 1_000);
+        storage.addBroker(2, "b", 1_000);
+        storage.addBroker(3, "b", 1_000);
+        storage.addBroker(4, "a", 1_000);
+        storage.addPartitions(2, 20, 1, 2);
+        storage.cluster.crashBroker(3);
+        if (!ReassignmentPlanner.findExpectedBrokerIds(storage.cluster.getImage()).contains(3)) {
+            storage.alterSetting(CLUSTER_DEFAULT, BrokerSetting.REASSIGNMENT_LOST_BROKERS, "3");
+        }
+
+        storage.startDrain(2);
+        storage.runIntervals(3);
+        storage.addBroker(3, "b");
+        storage.runUntil(() -> !storage.cluster.getImage().overrides().isDraining(2));
+
+        assertThat(storage.listAssignments()).containsOnly(List.of(1, 3));
+    }
+
+    /** The move may complete, wait or be rejected. */
+    @Test
+    @ExpectedToFail(value = "ops-8-directory-move-loops-after-accepted-loss", withExceptions = AssertionError.class)
+    void relocationIsNotRepeatedWhileUnassignedLogsAreRetained() {
+        storage.addBroker(1, null, 1_000, 1_000);
+        storage.addBroker(2, null, 1_000);
+        storage.addBroker(3, null, 1_000);
+        storage.addPartitions(1, 20, 1, 2, 3);
+        storage.alterSetting(CLUSTER_DEFAULT, BrokerSetting.RETAIN_UNASSIGNED_LOGS, "true");
+
+        storage.cluster.send(createDirectoryRequest());
+        storage.runIntervals(25);
+
+        assertThat(storage.copyCount).as("additions of the replica").isLessThanOrEqualTo(1);
     }
 
     @Test

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The rack of broker 3 has failed. Its substitute, broker 4, is in the rack of leader 1. Broker 2 is in a second rack.
@@ -106,6 +107,22 @@ class LastRackTest {
             cluster.scheduler.runForMs(index % 10 == 0 ? 3_000 : 100);
         }
         assertThat(second.getLog().getEndOffset()).isLessThan(leader.getLog().getEndOffset());
+    }
+
+    /** A follower without streams closes its connection after 10 s. */
+    @Test
+    @ExpectedToFail(value = "quorum-2-rack-rule-rejects-after-10s", withExceptions = AssertionError.class)
+    void hidesADiskStallOf20SecondsInTheSecondRack() {
+        second.setDiskStalled(true);
+        cluster.commitValues(1);
+        cluster.waitUntil(() -> second.directory.getHealth() == DirectoryHealth.DEGRADED);
+        second.reportedHealth = DirectoryHealth.DEGRADED;
+        cluster.commitIsr(1, 4);
+
+        for (int elapsedMs = 0; elapsedMs <= 20_000; elapsedMs += 500) {
+            assertThat(appendValue()).as("append after %d ms", elapsedMs).isEqualTo(PartitionError.NONE);
+            cluster.scheduler.runForMs(500);
+        }
     }
 
     @Test

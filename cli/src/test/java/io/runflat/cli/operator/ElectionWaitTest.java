@@ -19,6 +19,7 @@ import io.runflat.metadata.CommitRule;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.server.status.ControllerSummary;
 import io.runflat.server.status.NamedPartition;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -29,6 +30,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The status of an offline partition on brokers 1 to 3. */
 class ElectionWaitTest {
@@ -148,6 +150,45 @@ class ElectionWaitTest {
         assertThat(listRestartableBrokers()).containsExactly(3);
         searchAwaitedIds = List.of(3);
         assertThat(listRestartableBrokers()).containsExactly(3);
+    }
+
+    /** Two of five brokers and two of three controllers run, so the brokers never apply the version of the election. */
+    @Test
+    @ExpectedToFail(value = "ops-5-status-hides-wait-for-witnesses", withExceptions = AssertionError.class)
+    void electionWithoutWitnessesDoesNotWaitForTheRunningBrokers() {
+        isr = List.of(1, 2, 3);
+        List.of(3, 4, 5).forEach(brokerId -> putBroker(brokerId, true, DirectoryHealth.HEALTHY));
+        var endpoint = new Endpoint("controller", 9093);
+        var quorum = new DescribeQuorumRequest.Response(
+                ControllerError.NONE,
+                100,
+                2,
+                /* committedIndex= */ 9,
+                /* metadataVersion= */ 9,
+                Map.of(100, endpoint, 101, endpoint, 102, endpoint),
+                brokers.values().stream()
+                        .map(broker -> new DescribeQuorumRequest.BrokerSession(
+                                broker.id(), broker.fenced(), /* appliedVersion= */ 8, broker.fenced() ? 30_000 : 0))
+                        .toList(),
+                0,
+                /* matchIndexes= */ Map.of(101, 9L, 102, 8L),
+                null,
+                null,
+                List.of(),
+                null);
+        ClusterImage image = createImage();
+        var state = new ClusterConnection.ClusterState(
+                new ClusterImage(1, 9, brokers, image.topics(), image.topicsByName()), quorum);
+        List<ControllerSummary> controllers = List.of(
+                new ControllerSummary(100, "controller:9093", "active", 9L),
+                new ControllerSummary(101, "controller:9093", "standby", 9L),
+                new ControllerSummary(102, "controller:9093", "unreachable", null));
+
+        ElectionWait wait = ClusterReport.createReport("test", state, controllers, Map.of(), "")
+                .electionWaits()
+                .getFirst();
+
+        assertThat(wait.cause()).as(wait.description()).isNotEqualTo(Cause.PENDING_REPORTS);
     }
 
     private List<Integer> listRestartableBrokers() {

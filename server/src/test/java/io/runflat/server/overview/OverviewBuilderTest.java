@@ -33,6 +33,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OverviewBuilderTest {
     private static final TopicId TOPIC_ID = new TopicId(1, 1);
@@ -134,6 +135,30 @@ class OverviewBuilderTest {
     }
 
     @Test
+    @ExpectedToFail(value = "overview-hides-outage-without-controller", withExceptions = AssertionError.class)
+    void clusterWithoutAControllerAndTwoOfThreeBrokersIsNotMerelyDegraded() {
+        var reading = new ClusterReader.Reading(
+                image, /* isControllerActive= */ false, List.of(), Set.of(), null, Map.of(1, createActivity(0)));
+
+        assertThat(builder.buildOverview(reading, true, 0).health())
+                .isNotIn(ClusterHealth.HEALTHY, ClusterHealth.DEGRADED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "overview-omits-details", withExceptions = AssertionError.class)
+    void lagCountsOrMarksThePartitionsWithoutACommit() {
+        offsets = new Offsets(
+                List.of(new TopicOffsets(TOPIC_ID, List.of(0, 1, 2), List.of(100L, 100L, 100L))),
+                List.of(new GroupOffsets("group", new TopicOffsets(TOPIC_ID, List.of(0), List.of(60L)))),
+                /* complete= */ true);
+
+        assertThat(buildOverview(0, List.of(1)).lags().largest().getFirst())
+                .matches(
+                        lag -> lag.recordCount() == 240 || lag.unknownPartitionCount() == 2,
+                        "includes partitions 1 and 2, or is a lower bound");
+    }
+
+    @Test
     void assessmentIsReusedUntilABrokerChangesMoreThanItsWitness() {
         AssessmentCache cache = new AssessmentCache();
         var first = cache.getAssessment(replaceDirectory(DirectoryHealth.HEALTHY, 1));
@@ -157,10 +182,10 @@ class OverviewBuilderTest {
         return new BrokerInfo(id, 1, null, Map.of(), new Endpoint("broker", id), 1, List.of(directory), false, false);
     }
 
-    private Overview buildOverview(long timeMs, List<Integer> respondingIds) {
+    private BrokerActivity createActivity(long timeMs) {
         var counters = new TrafficSnapshot.Counters(Map.of(), ByteCounts.ZERO, new ByteCounts(producedBytes, 0));
         List<Long> counts = Arrays.stream(latencies.getCounts()).boxed().toList();
-        var activity = new BrokerActivity(
+        return new BrokerActivity(
                 1,
                 timeMs,
                 new TrafficSnapshot(counters, counters, counters),
@@ -171,6 +196,10 @@ class OverviewBuilderTest {
                 new BrokerActivity.Backfill(0, 0, 0, 0L),
                 null,
                 offsets);
+    }
+
+    private Overview buildOverview(long timeMs, List<Integer> respondingIds) {
+        BrokerActivity activity = createActivity(timeMs);
         Map<Integer, BrokerActivity> activities = new TreeMap<>();
         respondingIds.forEach(id -> activities.put(id, activity));
         return builder.buildOverview(
