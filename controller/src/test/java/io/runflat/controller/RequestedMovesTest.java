@@ -335,7 +335,8 @@ class RequestedMovesTest {
         storage.addBroker(4, "a", 1_000);
         storage.addPartitions(2, 20, 1, 2);
         storage.cluster.crashBroker(3);
-        if (!ReassignmentPlanner.findExpectedBrokerIds(storage.cluster.getImage()).contains(3)) {
+        if (!ReassignmentPlanner.findExpectedBrokerIds(storage.cluster.getImage())
+                .contains(3)) {
             storage.alterSetting(CLUSTER_DEFAULT, BrokerSetting.REASSIGNMENT_LOST_BROKERS, "3");
         }
 

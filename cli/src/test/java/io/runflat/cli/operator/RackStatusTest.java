@@ -26,9 +26,13 @@ class RackStatusTest {
 
     @Test
     void rejectsWritesOnlyWithoutTheSecondRack() {
-        assertThat(createPartition(1, 2, 4).info().lacksWritableReplicas(createImage(3).brokers()::get))
+        assertThat(createPartition(1, 2, 4)
+                        .info()
+                        .lacksWritableReplicas(createImage(3).brokers()::get))
                 .isFalse();
-        assertThat(createPartition(1, 4).info().lacksWritableReplicas(createImage(2, 3).brokers()::get))
+        assertThat(createPartition(1, 4)
+                        .info()
+                        .lacksWritableReplicas(createImage(2, 3).brokers()::get))
                 .isTrue();
     }
 
@@ -75,7 +79,8 @@ class RackStatusTest {
             boolean isFenced = List.of(fencedIds).contains(id);
             brokers.put(
                     id,
-                    new BrokerInfo(id, 1, "rack-" + id % 3, Map.of(), endpoint, 1, List.of(directory), isFenced, false));
+                    new BrokerInfo(
+                            id, 1, "rack-" + id % 3, Map.of(), endpoint, 1, List.of(directory), isFenced, false));
         }
         return new ClusterImage(1, 1, brokers, new TreeMap<>(), new TreeMap<>());
     }
