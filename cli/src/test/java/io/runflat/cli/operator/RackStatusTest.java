@@ -28,11 +28,11 @@ class RackStatusTest {
     void rejectsWritesOnlyWithoutTheSecondRack() {
         assertThat(createPartition(1, 2, 4)
                         .info()
-                        .lacksWritableReplicas(createImage(3).brokers()::get))
+                        .lacksWritableReplicas(id -> createImage(3).brokers().get(id)))
                 .isFalse();
         assertThat(createPartition(1, 4)
                         .info()
-                        .lacksWritableReplicas(createImage(2, 3).brokers()::get))
+                        .lacksWritableReplicas(id -> createImage(2, 3).brokers().get(id)))
                 .isTrue();
     }
 
