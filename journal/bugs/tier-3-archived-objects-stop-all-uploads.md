@@ -18,3 +18,6 @@ Neither Object Lock nor versioning was tried on a real bucket, and the listing's
 **Tests.** `RemoteLogTest.continuesUploadsAfterAnUnreadableHeadObjectAndReportsIt`, `rejectionOfAllReadsIsAnOutageAndNoDamage` and `uploadHoldsNoMemoryWhileItsTruncatedHeadIsMissing`; `PartitionCopyTest.unreadableObjectIsReportedAndDoesNotEndTheRestore`; `S3ObjectStoreTest`.
 
 **Cost.** An outage is noticed up to a second and one request later. Each uploaded byte is also hashed with MD5, on the upload threads.
+
+**The tester of this fix** (a model) found that one transient 403 made a restore list an intact object as damaged. The restore now repeats the read, as a broker does: `PartitionCopyTest.objectThatIsRejectedOnceIsRestored`.
+It also found that a restarted broker exports no replica catalog while listings are denied. That stays, because it must first load its predecessor's.

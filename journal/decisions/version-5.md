@@ -8,7 +8,7 @@ The fixes of 0.5.0 need new state: producer rows on the disk, a follower's repor
 
 - The cluster, the protocol and the formats all rose to 5 in one commit before any fix, and each fix gates on its own named constant, as in [version 4](version-4.md). Adding the number with the first fix that needed it would have made the others wait for that one.
 - An appended nullable component needs no gate, so the catalog's and the ACL request's new fields have none.
-- A rolling upgrade from 0.3.0 still works. Requiring 0.4.0 first would delete the code for version 3, but two of the bugs fixed here occur only at that version, and its users would have to pass through the release that has them. `RollingUpgradeIT` now runs from both.
+- A rolling upgrade from 0.3.0 still works. Requiring 0.4.0 first would delete the code for version 3, but two of the bugs fixed here occur only at that version, and its users would have to pass through the release that has them. The upgrade tests now run from both.
 - The version rises straight to 5 once every node supports it. A cluster at 3 with nodes of 0.4.0 and 0.5.0 can stay at 3 until then.
 
 ## A rule that two bugs taught

@@ -33,23 +33,18 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Upgrades a cluster of an earlier release, whose {@code bin/runflat} a system property names, under checked load. */
 @Timeout(900)
 @EnabledIfSystemProperty(named = RollingUpgradeIT.PREVIOUS_LAUNCHER_PROPERTY, matches = ".+")
-@EnabledIfSystemProperty(named = RollingUpgradeIT.OLDEST_LAUNCHER_PROPERTY, matches = ".+")
 class RollingUpgradeIT {
     static final String PREVIOUS_LAUNCHER_PROPERTY = "runflat.previous.launcher";
-
-    /** That of the release with {@link ClusterVersion#OLDEST_SUPPORTED}. */
-    static final String OLDEST_LAUNCHER_PROPERTY = "runflat.oldest.launcher";
 
     private interface Procedure {
         void run() throws IOException;
@@ -59,7 +54,6 @@ class RollingUpgradeIT {
     Path directory;
 
     private RunflatLauncher previous;
-    private int previousClusterVersion;
     private final RunflatLauncher current = RunflatLauncher.findLauncher();
     private final List<Path> historyFiles = new ArrayList<>();
     private ClusterOptions options;
@@ -67,12 +61,17 @@ class RollingUpgradeIT {
     private OperatorCommands commands;
     private int stepCount;
 
-    private void startRelease(int clusterVersion) {
-        String property = clusterVersion == ClusterVersion.OLDEST_SUPPORTED
-                ? OLDEST_LAUNCHER_PROPERTY
-                : PREVIOUS_LAUNCHER_PROPERTY;
-        previous = new RunflatLauncher(Path.of(System.getProperty(property)));
-        previousClusterVersion = clusterVersion;
+    int getPreviousClusterVersion() {
+        return ClusterVersion.LATEST - 1;
+    }
+
+    String getLauncherProperty() {
+        return PREVIOUS_LAUNCHER_PROPERTY;
+    }
+
+    @BeforeEach
+    void startPreviousRelease() {
+        previous = new RunflatLauncher(Path.of(System.getProperty(getLauncherProperty())));
         options = TestCluster.createOptions(directory, 4, 3)
                 .setProperty(Node::isBroker, "offsets.topic.num.partitions", "6")
                 .setProperty(Node::isBroker, "log.cleaner.delete.retention.ms", "86400000")
@@ -86,14 +85,12 @@ class RollingUpgradeIT {
         cluster.close();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {ClusterVersion.OLDEST_SUPPORTED, ClusterVersion.LATEST - 1})
-    void upgradesControllersFirstAndThenRejectsThePreviousRelease(int clusterVersion) throws IOException {
-        startRelease(clusterVersion);
+    @Test
+    void upgradesControllersFirstAndThenRejectsThePreviousRelease() throws IOException {
         runUnderLoad(() -> {
             restartNodes(cluster.getControllerIds(), current);
             restartNodes(List.of(1, 2, 3), current);
-            assertClusterVersion(previousClusterVersion);
+            assertClusterVersion(getPreviousClusterVersion());
             restartNodes(List.of(4), current);
             assertClusterVersion(ClusterVersion.LATEST);
             replaceDisk(1, current);
@@ -121,7 +118,6 @@ class RollingUpgradeIT {
 
     @Test
     void upgradesBrokersFirstAndRollsBackBeforeTheVersionRises() throws IOException {
-        startRelease(ClusterVersion.LATEST - 1);
         List<Integer> controllerIds = cluster.getControllerIds();
         runUnderLoad(() -> {
             restartNodes(List.of(1, 2), current);
@@ -130,7 +126,7 @@ class RollingUpgradeIT {
             replaceDisk(1, previous);
             restartNodes(controllerIds.subList(0, 1), previous);
             restartNodes(List.of(1, 3, 4), current);
-            assertClusterVersion(previousClusterVersion);
+            assertClusterVersion(getPreviousClusterVersion());
             restartNodes(List.of(controllerIds.getFirst(), controllerIds.getLast()), current);
             assertClusterVersion(ClusterVersion.LATEST);
         });
@@ -138,10 +134,8 @@ class RollingUpgradeIT {
     }
 
     /** Whatever the upgraded nodes send or store, the controllers of the previous release must accept. */
-    @ParameterizedTest
-    @ValueSource(ints = {ClusterVersion.OLDEST_SUPPORTED, ClusterVersion.LATEST - 1})
-    void topicChangesSucceedBeforeAndAfterARollbackOfTheControllers(int clusterVersion) throws IOException {
-        startRelease(clusterVersion);
+    @Test
+    void topicChangesSucceedBeforeAndAfterARollbackOfTheControllers() throws IOException {
         List<Integer> upgradedIds = cluster.getControllerIds().subList(0, 2);
         int oldId = cluster.getControllerIds().getLast();
         restartNodes(cluster.getBrokerIds(), current);
@@ -158,7 +152,7 @@ class RollingUpgradeIT {
         restartNodes(upgradedIds, previous);
 
         changeTopic("step-0", "retention.ms", "86400000");
-        if (clusterVersion < ClusterVersion.VOTER_CHANGES) {
+        if (getPreviousClusterVersion() < ClusterVersion.VOTER_CHANGES) {
             try (Admin admin = new JavaClients(cluster.getBootstrapServers()).createAdmin()) {
                 assertThatThrownBy(() -> admin.removeRaftVoter(oldId, Uuid.ZERO_UUID)
                                 .all()
@@ -166,14 +160,13 @@ class RollingUpgradeIT {
                         .hasMessageContaining("need cluster version");
             }
         }
-        assertClusterVersion(previousClusterVersion);
+        assertClusterVersion(getPreviousClusterVersion());
         TestCluster.assertNoNodeHasCrashed(cluster);
     }
 
     /** Passes with the launcher of any earlier release. */
     @Test
     void upgradesAfterAllNodesAreKilled() throws IOException {
-        startRelease(ClusterVersion.LATEST - 1);
         runLoad("5s");
         options.setLauncher(current);
 
@@ -186,7 +179,6 @@ class RollingUpgradeIT {
 
     @Test
     void formsWithOneControllerOfThePreviousRelease() throws IOException {
-        startRelease(ClusterVersion.LATEST - 1);
         int oldId = cluster.getControllerIds().getLast();
         // The first election is random, and a controller of this release must win it.
         do {
@@ -200,7 +192,7 @@ class RollingUpgradeIT {
 
         createAndChangeTopic();
         TestCluster.assertNoNodeHasCrashed(cluster);
-        assertClusterVersion(previousClusterVersion);
+        assertClusterVersion(getPreviousClusterVersion());
         restartNodes(List.of(oldId), current);
         assertClusterVersion(ClusterVersion.LATEST);
     }

@@ -1,6 +1,6 @@
 package io.runflat.integration;
 
-import static io.runflat.integration.RollingUpgradeIT.OLDEST_LAUNCHER_PROPERTY;
+import static io.runflat.integration.OldestReleaseUpgradeIT.OLDEST_LAUNCHER_PROPERTY;
 import static io.runflat.integration.StoredFormatFixture.ACL;
 import static io.runflat.integration.StoredFormatFixture.COMMITTED_OFFSET;
 import static io.runflat.integration.StoredFormatFixture.GROUP_ID;

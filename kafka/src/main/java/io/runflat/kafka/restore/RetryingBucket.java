@@ -38,6 +38,18 @@ final class RetryingBucket implements BucketReader {
                 throw e;
             }
             repeatRead(otherKey, 0, ByteBuffer.allocate(1));
+            readRejectedRange(key, position, target);
+        }
+    }
+
+    /** The second attempt shows that the rejection did not end before the other object was read. */
+    private void readRejectedRange(String key, long position, ByteBuffer target) throws ObjectStoreException {
+        try {
+            repeatRead(key, position, target);
+        } catch (ObjectStoreException e) {
+            if (e.getReason() != ObjectStoreException.Reason.MISCONFIGURED) {
+                throw e;
+            }
             progress.accept("The store refuses to return " + key + ": " + e.getMessage());
             throw new ObjectStoreException(ObjectStoreException.Reason.UNREADABLE, String.valueOf(e.getMessage()), e);
         }

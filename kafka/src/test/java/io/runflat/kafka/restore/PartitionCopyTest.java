@@ -213,6 +213,16 @@ class PartitionCopyTest {
     }
 
     @Test
+    void objectThatIsRejectedOnceIsRestored() throws IOException {
+        bucket.rejectedKey = bucket.uploadBatches(List.of(createBatch(0, 0, 2, NO_PRODUCER)), 0, 0);
+        bucket.remainingRejectionCount = 1;
+        bucket.uploadBatches(List.of(createBatch(0, 2, 4, NO_PRODUCER)), 0, 0);
+
+        assertThat(copyPartition(List.of()).getMissingRanges()).isEmpty();
+        assertThat(values).isEqualTo(listRange(0, 4));
+    }
+
+    @Test
     void lostTopicGetsAnotherNameIfItsNameIsInUse() throws IOException {
         List<TopicCatalog.Topic> topics = Stream.of(new TopicId(1, 1), new TopicId(2, 2))
                 .map(id -> new TopicCatalog.Topic(id, "topic", 1, 3, Map.of(), List.of(), null))

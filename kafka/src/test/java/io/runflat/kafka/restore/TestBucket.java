@@ -36,6 +36,7 @@ final class TestBucket implements BucketReader {
     final SimulatedObjectStore store;
     final NavigableMap<String, byte[]> objects;
     String rejectedKey;
+    int remainingRejectionCount = Integer.MAX_VALUE;
     private final RemoteStorage storage;
     private final RemoteLog log;
 
@@ -92,7 +93,7 @@ final class TestBucket implements BucketReader {
 
     @Override
     public void readRange(String key, long position, ByteBuffer target) throws ObjectStoreException {
-        if (key.equals(rejectedKey)) {
+        if (key.equals(rejectedKey) && remainingRejectionCount-- > 0) {
             throw new ObjectStoreException(ObjectStoreException.Reason.MISCONFIGURED, key);
         }
         byte[] object = objects.get(key);
