@@ -159,7 +159,9 @@ public final class ClusterSimulator {
         // Without idempotence, the Java client is the one whose retries depend most on the broker.
         ClientPolicy policy = random.nextBoolean() ? ClientPolicy.JAVA : Randomness.pickElement(random, policies);
         // Such a producer keeps the balancer from moving its leaders.
-        boolean isIdempotent = cluster.getConfig().scenario() == Scenario.BALANCING && random.nextBoolean();
+        Scenario scenario = cluster.getConfig().scenario();
+        boolean isIdempotent =
+                scenario == Scenario.LOAD_BALANCING || (scenario == Scenario.BALANCING && random.nextBoolean());
         clients.add(new ProducerClient(cluster, history, topicName, policy, isIdempotent));
         clients.add(new ConsumerClient(cluster, history, topicName, Randomness.pickElement(random, policies)));
         for (int index = 0; index < cluster.getConfig().partitionsPerTopic(); index++) {

@@ -8,6 +8,7 @@ import io.runflat.simulator.cluster.Scenario;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -23,9 +24,13 @@ class ClusterSimulatorTest {
     private static final int PERMANENT_LOSS_SEED_COUNT = 40;
     private static final int METADATA_LOSS_SEED_COUNT = 40;
     private static final int BALANCING_SEED_COUNT = 20;
+    private static final int LOAD_BALANCING_SEED_COUNT = 8;
     private static final int FORCED_ELECTION_SEED_COUNT = 40;
     private static final int DISK_SPACE_SEED_COUNT = 9;
     private static final int TIERED_SEED_COUNT = 20;
+
+    /** JUnit creates an instance for each test, and the counts are those of the whole JVM. */
+    private final Map<String, Long> initialProbeCounts = CodeProbes.getCounts();
 
     @Test
     void fixedSeedsKeepAllPromisesAndReachTheRareBranches() {
@@ -36,7 +41,7 @@ class ClusterSimulatorTest {
 
         assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
         assertThat(results).allMatch(result -> result.acknowledgmentCount() > 0);
-        assertThat(RequiredProbes.findMissedProbes(SEED_COUNT, CodeProbes.getCounts()))
+        assertThat(RequiredProbes.findMissedProbes(SEED_COUNT, getProbeCountsOfTest()))
                 .as("probes of required-probes.txt that no seed reached")
                 .isEmpty();
     }
@@ -69,11 +74,21 @@ class ClusterSimulatorTest {
                 .toList();
 
         assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
-        assertThat(CodeProbes.getCounts())
-                .containsKeys(
-                        "controller.move_for_drain",
-                        "controller.move_for_load",
-                        "controller.relocated_replica_restored")
+        assertThat(getProbeCountsOfTest())
+                .containsKeys("controller.move_for_drain", "controller.relocated_replica_restored")
+                .doesNotContainKey("controller.planning_failed");
+    }
+
+    @Test
+    void movesForLoadKeepAllRecordsAndReplicas() {
+        List<Result> results = LongStream.rangeClosed(1, LOAD_BALANCING_SEED_COUNT)
+                .parallel()
+                .mapToObj(seed -> ClusterSimulator.runSeed(seed, Scenario.LOAD_BALANCING, null))
+                .toList();
+
+        assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
+        assertThat(getProbeCountsOfTest())
+                .containsKey("controller.move_for_load")
                 .doesNotContainKey("controller.planning_failed");
     }
 
@@ -100,7 +115,7 @@ class ClusterSimulatorTest {
 
         assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
         assertThat(ClusterSimulator.runSeed(1, null, true, null)).isEqualTo(results.getFirst());
-        assertThat(CodeProbes.getCounts())
+        assertThat(getProbeCountsOfTest())
                 .containsKeys(
                         "check.object_deletion",
                         "check.remote_range",
@@ -120,7 +135,7 @@ class ClusterSimulatorTest {
                 .toList();
 
         assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
-        assertThat(CodeProbes.getCounts())
+        assertThat(getProbeCountsOfTest())
                 .containsKeys(
                         "fault.space_lost_checkpoint",
                         "replication.quarantine_verified",
@@ -159,7 +174,7 @@ class ClusterSimulatorTest {
 
         assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
         assertThat(ClusterSimulator.runSeed(1, Scenario.TRANSACTIONS, null)).isEqualTo(results.getFirst());
-        assertThat(CodeProbes.getCounts())
+        assertThat(getProbeCountsOfTest())
                 .containsKeys(
                         "client.request_delayed",
                         "client.transaction_committed_v1",
@@ -189,5 +204,13 @@ class ClusterSimulatorTest {
         assertThat(ClusterSimulator.runSeed(seed, null, firstTrace::add)).isEqualTo(untraced);
         assertThat(ClusterSimulator.runSeed(seed, null, secondTrace::add)).isEqualTo(untraced);
         assertThat(secondTrace).isNotEmpty().isEqualTo(firstTrace);
+    }
+
+    /** Omits the probes that only earlier tests have reached. */
+    private Map<String, Long> getProbeCountsOfTest() {
+        Map<String, Long> counts = new TreeMap<>(CodeProbes.getCounts());
+        counts.replaceAll((name, count) -> count - initialProbeCounts.getOrDefault(name, 0L));
+        counts.values().removeIf(count -> count == 0);
+        return counts;
     }
 }

@@ -12,7 +12,6 @@ import io.runflat.placement.DirectoryPlanner;
 import io.runflat.placement.ReassignmentPlanner;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shards;
-import io.runflat.simulator.cluster.Scenario;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
 import io.runflat.simulator.cluster.SimulatedDisk;
@@ -60,7 +59,7 @@ public final class ConvergenceChecker {
                 .filter(broker -> broker.impairment() != null
                         && !cluster.getBroker(broker.id()).isLost())
                 .forEach(broker -> problems.add("Broker " + broker.id() + " is demoted for " + broker.impairment()));
-        if (cluster.getConfig().scenario() == Scenario.BALANCING) {
+        if (cluster.getConfig().scenario().hasEagerBalancer()) {
             problems.addAll(findUnfinishedMoves(image));
         }
         for (PartitionId partitionId : listPartitions(image)) {

@@ -48,6 +48,11 @@ public enum Scenario {
      */
     BALANCING(0),
     /**
+     * Like {@link #BALANCING} without what prevents a move for load: an operator's requests, producers without
+     * idempotence, fixed leaders and too few partitions. Runs only on request.
+     */
+    LOAD_BALANCING(0),
+    /**
      * One topic fills small volumes, because of an open transaction, an outage of the store, a slow disk or its
      * retention. Reads continue, transactions end, the space returns, and a backlog stops no other topic. Runs only on
      * request.
@@ -92,5 +97,9 @@ public enum Scenario {
     /** Returns whether producers without idempotence keep their order through their retries. */
     public boolean keepsRetryOrder() {
         return this == HANDOVERS || this == SLOW_DISK;
+    }
+
+    public boolean hasEagerBalancer() {
+        return this == BALANCING || this == LOAD_BALANCING;
     }
 }

@@ -31,7 +31,7 @@ public final class SimulatedController extends SimulatedMachine {
                 ControllerConfig.DEFAULT_LEADER_REBALANCE_INTERVAL_MS,
                 cluster.getConfig().witnessIntervalMs(),
                 cluster.getConfig().substitutes(),
-                cluster.getConfig().scenario() == Scenario.BALANCING ? EAGER_BALANCER : BalancerConfig.DEFAULT,
+                cluster.getConfig().scenario().hasEagerBalancer() ? EAGER_BALANCER : BalancerConfig.DEFAULT,
                 ControllerConfig.DEFAULT_HEAP_BYTES,
                 cluster.getAcceptedLossVersion(),
                 cluster.getBrokers().stream().map(SimulatedBroker::getNodeId).toList(),

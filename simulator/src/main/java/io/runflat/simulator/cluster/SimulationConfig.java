@@ -67,7 +67,8 @@ public record SimulationConfig(
         boolean fillsVolumes = scenario == Scenario.DISK_SPACE;
         int topicCount = fillsVolumes ? 0 : random.nextInt(1, 3);
         boolean memoryPressure = random.nextInt(16) == 0 && !scenario.hasSingleFaults();
-        int partitionsPerTopic = memoryPressure ? random.nextInt(8, 16) : random.nextInt(1, 4);
+        boolean balancesLoad = scenario == Scenario.LOAD_BALANCING;
+        int partitionsPerTopic = memoryPressure ? random.nextInt(8, 16) : random.nextInt(1, 4) + (balancesLoad ? 3 : 0);
         // A replacement needs a spare broker that the rack rule allows.
         boolean hasPermanentLoss = scenario == Scenario.PERMANENT_LOSS;
         boolean hasMetadataLoss = scenario == Scenario.METADATA_LOSS;
@@ -96,7 +97,7 @@ public record SimulationConfig(
                         ? ControllerConfig.DEFAULT_RECOVERY_WAIT_MS
                         : Randomness.drawLogUniform(random, 100, 10_000),
                 Randomness.drawLogUniform(random, 300, (int) ControllerConfig.DEFAULT_WITNESS_INTERVAL_MS),
-                random.nextBoolean(),
+                random.nextBoolean() || balancesLoad,
                 drawSubstituteConfig(random, hasPermanentLoss),
                 fillsVolumes ? 1 : Randomness.drawLogUniform(random, 1, 1 << 20),
                 fillsVolumes ? createDiskSpaceStorageConfig() : drawStorageConfig(random, memoryPressure, scenario),
