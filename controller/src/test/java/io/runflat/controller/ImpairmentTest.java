@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Slow and unreachable brokers, from the peers' probes to the controller's decision. */
 class ImpairmentTest {
@@ -542,6 +543,21 @@ class ImpairmentTest {
         NetworkMinority expected = new NetworkMinority(Set.of(1, 4));
         cluster.waitUntil(() -> expected.equals(getMinority(1)) && expected.equals(getMinority(4)), 2_000);
         assertThat(getMinority(2)).isNull();
+    }
+
+    /** Broker 1 probes brokers 2, 3, 8 and 9. The other six brokers continue with the controllers. */
+    @Test
+    @ExpectedToFail(value = "cut-off-with-most-probed-brokers", withExceptions = AssertionError.class)
+    void brokerThatIsCutOffWithMostOfItsPeersSendsItsClientsElsewhere() {
+        startCluster(9);
+
+        cutOffBrokers(List.of(1, 2, 3), List.of(4, 5, 6, 7, 8, 9));
+        cluster.waitUntil(() -> cluster.isFenced(1), 30_000);
+        cluster.scheduler.runForMs(10_000);
+
+        assertThat(isIsolated(1) || getMinority(1) != null)
+                .as("broker 1 is isolated or in a minority")
+                .isTrue();
     }
 
     @Test

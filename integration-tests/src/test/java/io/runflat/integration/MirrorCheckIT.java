@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The verdicts of the mirror check. One broker is both clusters, and the tests write what MirrorMaker would. */
 @Timeout(300)
@@ -106,6 +107,17 @@ class MirrorCheckIT {
 
         assertThat(findProblems())
                 .isEqualTo(expectedProblem == null ? List.of() : List.of(topic + "-0: " + expectedProblem));
+    }
+
+    @Test
+    @ExpectedToFail(value = "mirror-check-compares-only-both-ends", withExceptions = AssertionError.class)
+    void reportsACopyThatDiffersBetweenItsEnds() throws Exception {
+        createTopics(Map.of(), Map.of());
+        produceRecords(topic, "a1 b2 c3");
+        produceRecords(copy, "a1 x2 c3");
+        storePosition(2);
+
+        assertThat(findProblems()).isNotEmpty();
     }
 
     @Test

@@ -2,12 +2,19 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.file.FileHandle;
+import io.runflat.common.file.FileSystem;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.StorageConfig;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A directory with a forced deferral stays at the highest level, and one without stays at none. */
 class DeferredWriteTest {
@@ -61,6 +68,45 @@ class DeferredWriteTest {
         commitRecordsWithoutThird();
 
         backfillThird();
+    }
+
+    @Test
+    void scrubRepairsSortedData() throws IOException {
+        assertScrubRepairsSecond();
+    }
+
+    @Test
+    @ExpectedToFail(value = "deferred-data-is-not-scrubbed", withExceptions = AssertionError.class)
+    void scrubRepairsDeferredData() throws IOException {
+        forceDeferral(second);
+        assertScrubRepairsSecond();
+    }
+
+    /** The peers fail after six scrub intervals. */
+    private void assertScrubRepairsSecond() throws IOException {
+        String text = "CORRUPTS";
+        long value = ByteBuffer.wrap(text.getBytes(StandardCharsets.ISO_8859_1)).getLong();
+        cluster.commitValues(value);
+        commitRecords();
+        int corruptedCount = 0;
+        for (Path path : second.fileSystem.listFiles()) {
+            ByteBuffer content = ByteBuffer.allocate((int) second.fileSystem.getFileSize(path));
+            try (FileHandle file = second.fileSystem.openFile(path, FileSystem.OpenMode.BUFFERED_READ)) {
+                file.read(content, 0);
+            }
+            int position = new String(content.array(), StandardCharsets.ISO_8859_1).indexOf(text);
+            if (position >= 0) {
+                second.fileSystem.corruptByte(path, position);
+                corruptedCount++;
+            }
+        }
+        assertThat(corruptedCount).isPositive();
+
+        cluster.scheduler.runForMs(30_000);
+        first.crash();
+        third.crash();
+
+        assertThat(second.readRange(0, 1)).containsExactly(value);
     }
 
     private void forceDeferral(TestBroker... brokers) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The third broker has lost its checkpoint, and its quarantine takes the space that the backfill needs. */
 class FullQuarantineTest {
@@ -74,6 +75,25 @@ class FullQuarantineTest {
         readmitThird();
 
         assertThat(listQuarantinedSegments()).isNotEmpty();
+    }
+
+    /** The quarantine is released only for two verified peers. */
+    @Test
+    @ExpectedToFail(value = "quarantine-blocks-backfill-with-two-replicas", withExceptions = AssertionError.class)
+    void partitionWithTwoReplicasIsBackfilled() {
+        cluster.replicas = List.of(1, 3);
+        cluster.minInsyncReplicas = 1;
+        cluster.recoveryMinInsyncReplicas = 1;
+        cluster.commitIsr(1);
+        cluster.network.unblockAllLinks();
+        cluster.waitUntil(() -> third.getLog().getEndOffset() >= 1_000);
+        cluster.unadmittedReplicas = List.of();
+        cluster.incompleteReplicas = List.of(3);
+        cluster.commitIsr(1, 3);
+
+        cluster.scheduler.runForMs(60_000);
+
+        assertThat(third.getLog().getRanges().listAbsentRanges()).isEmpty();
     }
 
     private void connectThird() {

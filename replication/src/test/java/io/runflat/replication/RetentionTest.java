@@ -846,6 +846,35 @@ class RetentionTest {
         assertStartOffsets(80);
     }
 
+    /** The leader has no space for its backfill, and holds less than {@code retention.bytes}. */
+    @Test
+    @ExpectedToFail(value = "incomplete-leader-expires-nothing", withExceptions = AssertionError.class)
+    void leaderThatLacksOlderRangesDeletesByTheSizeOfItsFullFollowers() {
+        configureTopic(Map.of("segment.bytes", "4096"));
+        cluster.isolate(3);
+        cluster.commitIsr(1, 2);
+        cluster.commitValues(LongStream.range(0, 400).toArray());
+        cluster.scheduler.runForMs(10_000);
+        third.getLog().skipTo(first.getLog().createCommittedSnapshot(), 1, 0);
+        third.setFreeSpace(190);
+        cluster.scheduler.runForMs(1_000);
+        cluster.network.unblockAllLinks();
+        cluster.waitForCatchUp(3);
+        cluster.incompleteReplicas = List.of(3);
+        cluster.electLeader(3, List.of(1, 2, 3));
+        cluster.waitUntil(third.getPartition()::isEpochMarkerCommitted);
+        for (TestBroker follower : List.of(first, second)) {
+            follower.reduceFreeSpaceToReserve();
+            cluster.waitUntil(() -> follower.directory.getHealth() == DirectoryHealth.FULL);
+            follower.reportedHealth = DirectoryHealth.FULL;
+        }
+
+        configureTopic(Map.of("segment.bytes", "4096", "retention.bytes", "20000"));
+        cluster.scheduler.runForMs(60_000);
+
+        assertThat(first.getLog().getSizeBytes()).isLessThanOrEqualTo(20_000 + 2 * 4_096);
+    }
+
     @Test
     void backfillAdoptsNoLogStartFromBeforeAForcedElection() {
         cluster.commitValues(1, 2, 3);

@@ -298,6 +298,42 @@ class TransactionLogTest {
                 .containsExactly(offset);
     }
 
+    /** The first winner has aborted the transaction, and the second is elected before it has that abort batch. */
+    @Test
+    @ExpectedToFail(value = "second-forced-election-commits-aborted-transaction", withExceptions = AssertionError.class)
+    void replicaThatIsForcedToLeadAfterItsRollbackDoesNotTakeATransactionForCommitted() throws IOException {
+        long offset = appendRecord(NEW_VALUE);
+        cluster.waitForCatchUp(3);
+        third.crash();
+        cluster.commitIsr(1, 2);
+        long controlOffset = endTransaction(true);
+        commitFillers(1_500);
+        first.crash();
+        RepairTest.corruptSegment(second, 200);
+        cluster.waitUntil(() -> second.getLog().getDamage().findCorruptRange(0) != null);
+
+        third.start();
+        cluster.isolate(2);
+        cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
+        cluster.electLeader(3, List.of(3));
+        ByteBuf abort = ControlBatches.writeBatch(Unpooled.buffer(), PRODUCER_ID, (short) 0, false, 1, offset, 0);
+        RecordBatches.setPosition(
+                abort, 0, third.getLog().getEndEpoch(), third.getLog().getEndOffset());
+        third.getLog().appendBatch(abort, 0, abort.readableBytes());
+        cluster.network.unblockAllLinks();
+        cluster.waitUntil(() -> second.getLog().getEndOffset() <= controlOffset);
+        cluster.isolate(3);
+        third.crash();
+        cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
+        cluster.electLeader(2, List.of(2));
+        assertThat(second.getLog().getEndOffset()).isGreaterThan(offset).isLessThanOrEqualTo(controlOffset);
+
+        assertThat(isAborted(second, offset)
+                        || second.getLog().getTransactionHistory().getLastStableOffset(Long.MAX_VALUE) == offset)
+                .as("the transaction without a control batch is open or aborted")
+                .isTrue();
+    }
+
     /** The winner has the commit batch, but has not stored that it is committed. */
     @Test
     void forcedElectionKeepsATransactionWhoseCommitTheWinnerHas() {
