@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
+import io.runflat.metadata.DeletedPrefixes;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Broker 3 wins a forced election, and has missed a deletion that broker 2 has applied. */
 class DiscardedLogStartTest {
@@ -77,6 +79,26 @@ class DiscardedLogStartTest {
         stopThird();
         commitRange(10, 20);
         forceElectionOfThird();
+        commitRange(100, 105);
+        cluster.storeDeletedPrefix(new LogPosition(cluster.leaderEpoch, 15));
+        List.of(second, third).forEach(TestBroker::crash);
+        first.start();
+        cluster.minInsyncReplicas = 1;
+        forceElection(first, List.of(2, 3));
+        cluster.scheduler.runForMs(3_000);
+
+        assertThat(first.readCommitted()).isEqualTo(listValues(10, 20));
+    }
+
+    /** The metadata has no fork for a forced election of release 0.3.0, or for one in lost entries. */
+    @Test
+    @ExpectedToFail(value = "deletion-covers-restored-records-without-a-fork", withExceptions = AssertionError.class)
+    void deletionSparesRestoredRecordsIfTheFirstForcedElectionHasNoFork() {
+        commitRange(0, 10);
+        stopThird();
+        commitRange(10, 20);
+        forceElectionOfThird();
+        cluster.deletedPrefixes = DeletedPrefixes.EMPTY;
         commitRange(100, 105);
         cluster.storeDeletedPrefix(new LogPosition(cluster.leaderEpoch, 15));
         List.of(second, third).forEach(TestBroker::crash);
