@@ -18,18 +18,31 @@ A reservation lasts until the request's bytes are released or the pool covers th
 
 A request in a queue is not closed as stalled while that queue advances. Exempting every waiting request would be wrong: clients that never complete would then leave one at a time, after 20 s each.
 
+## Requests that hold a reserve without progress
+
+The first design assumed that an admitted request completes soon. [Throttled](../bugs/throttled-client-starves-others.md) and [stalled](../bugs/stalled-frames-block-small-requests.md) ones did not.
+
+| Option | Result |
+|---|---|
+| Release the reservation of a request that waits | Not built. Its bytes remain, so the bound is lost |
+| A third reserve for throttled requests | Not built. It costs another *P*, and one quota would delay another |
+| Apply the quota before a request enters the queue | Not built. A whole burst would pass before its first request is charged |
+| Apply the quota at the grant, from the first bytes of the frame | Chosen. Another client's highest latency fell from 17 s to 0.25 s |
+| Admit only frames that are complete in the socket | Not built. A frame can exceed the socket's buffer, and TLS hides its size |
+| Close a holder after 2 s without progress, and grant its bytes to the newest requests | Chosen. 38.6 s fell to 1.7 s. In arrival order, each reserve's worth of stalled frames would add 2 s |
+
 ## The resulting bounds
 
 With defaults, *P* is 1/32 of the memory, from 32 to 256 MiB. These are counted, not measured.
 
 | Use | Bound | With 1 GiB |
 |---|---|---|
-| Requests | 3 *P*, plus one request of `socket.request.max.bytes` | 96 + 100 MiB |
+| Requests | 3 *P*, or up to 5 *P* with batches that wait for an append, plus one request of `socket.request.max.bytes` | 160 + 100 MiB |
 | Fetch responses | 3 *P* | 96 MiB |
 | Other responses | 1.5 *P*, plus one response per worker | 48 MiB |
 | Allowances | About 8 KiB per connection | 64 MiB |
 | Storage | 125% of a quarter of the memory | 320 MiB |
 | Heap | A quarter of the memory | 256 MiB |
 
-Direct memory outside storage thus stays below its limit of three quarters. The sum is 980 of 1,024 MiB, which leaves the JVM too little only if everything peaks at once, beside a request of 100 MiB.
+Direct memory outside storage thus stays below its limit of three quarters. The sum is 1,044 MiB, so the machine is too small only if everything peaks at once, beside a request of 100 MiB.
 A read buffer may be twice as large as its charged bytes. TLS adds up to two records of 16 KiB per connection, and a partial record keeps its read buffer; neither is charged.

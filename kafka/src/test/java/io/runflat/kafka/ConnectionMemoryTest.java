@@ -11,16 +11,22 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.RecvByteBufAllocator;
 import io.runflat.kafka.memory.ClientMemory.Pool;
+import io.runflat.metadata.SecurityState;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.metadata.security.QuotaKey;
+import io.runflat.metadata.security.QuotaKey.Match;
+import io.runflat.metadata.security.QuotaKey.Selector;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The direct memory of many connections stays within a multiple of the pools. */
@@ -75,6 +81,22 @@ class ConnectionMemoryTest {
         broker.server.getMemory().getBudget(Pool.PRODUCE_HEAP).releaseBytes(1L << 31);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {60_000, 100_000})
+    void batchesThatWaitForAnAppendStayWithinAMultipleOfThePool(int batchBytes) {
+        partition.holdsBatches = true;
+        List<SimulatedSocket> sockets = openSockets(createProduce(topic, createBatch(batchBytes)), 13);
+
+        deliverInputForMs(sockets, 3_000);
+        for (int roundCount = 0; roundCount < 50 && partition.batches.size() < CONNECTION_COUNT; roundCount++) {
+            deliverInputForMs(sockets, 500);
+            partition.appendHeldBatches();
+        }
+
+        assertThat(peakBytes).isLessThan(4 * TestBroker.MEMORY_BYTES);
+        assertThat(partition.batches.size()).isEqualTo(CONNECTION_COUNT);
+    }
+
     @Test
     void waitInAQueueThatAdvancesIsNoTimeout() {
         broker.server.getMemory().getBudget(Pool.REQUESTS).addBytes(TestBroker.MEMORY_BYTES);
@@ -91,6 +113,85 @@ class ConnectionMemoryTest {
 
         assertThat(sockets).allMatch(socket -> socket.client.hasResponseWithin(1_000));
         broker.server.getMemory().getBudget(Pool.REQUESTS).releaseBytes(TestBroker.MEMORY_BYTES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60000, 13, 1", "100000, 13, -1", "100000, 7, 1", "100000, 13, 0"})
+    void requestsThatWaitForAQuotaDoNotDelayOtherClients(int batchBytes, int version, short acks) {
+        setQuota(batchBytes);
+        ApiMessage request =
+                createProduce(topic, createBatch(batchBytes)).setAcks(acks).setTimeoutMs(600_000);
+        List<SimulatedSocket> throttled = openSockets(request, version);
+        deliverInputForMs(throttled, 2_000);
+        int batchCount = partition.batches.size();
+        assertThat(batchCount).isLessThan(CONNECTION_COUNT / 2);
+
+        // The other client must need a reserve, even if the waiting requests leave a part of the pool.
+        broker.server.getMemory().getBudget(Pool.REQUESTS).addBytes(TestBroker.MEMORY_BYTES);
+        assertRequestCompletes(throttled, batchBytes, 200);
+
+        deliverInputForMs(throttled, 40_000);
+        assertThat(throttled).allMatch(socket -> socket.client.channel.isOpen());
+        broker.server.getMemory().getBudget(Pool.REQUESTS).releaseBytes(TestBroker.MEMORY_BYTES);
+        for (int second = 0; second < 2 * CONNECTION_COUNT && partition.batches.size() < CONNECTION_COUNT; second++) {
+            deliverInputForMs(throttled, 100);
+            partition.commitBatches();
+            broker.scheduler.runForMs(900);
+        }
+        assertThat(partition.batches.size()).isEqualTo(CONNECTION_COUNT);
+        assertThat(peakBytes).isLessThan(4 * TestBroker.MEMORY_BYTES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {60_000, 100_000})
+    void stalledRequestsDelayAnotherClientByOneStallTimeout(int batchBytes) {
+        List<SimulatedSocket> stalled = openSockets(createProduce(topic, createBatch(batchBytes)), 13);
+        stalled.forEach(socket -> socket.input.limit(socket.input.limit() - 1));
+        deliverInputForMs(stalled, 500);
+
+        assertRequestCompletes(stalled, batchBytes, 3_000);
+
+        assertThat(peakBytes).isLessThan(4 * TestBroker.MEMORY_BYTES);
+    }
+
+    @Test
+    void stalledRequestStaysOpenWhileNoOtherWaits() {
+        broker.server.getMemory().getBudget(Pool.REQUESTS).addBytes(TestBroker.MEMORY_BYTES);
+        SimulatedSocket socket = new SimulatedSocket(createProduce(topic, createBatch(60_000)), 13);
+        socket.input.limit(socket.input.limit() - 1);
+
+        deliverInputForMs(List.of(socket), 10_000);
+
+        assertThat(socket.client.channel.isOpen()).isTrue();
+        broker.server.getMemory().getBudget(Pool.REQUESTS).releaseBytes(TestBroker.MEMORY_BYTES);
+    }
+
+    private void setQuota(long bytesPerSecond) {
+        SecurityState state = new SecurityState();
+        state.setQuota(
+                new QuotaKey(
+                        Selector.create(Match.DEFAULT, ""),
+                        Selector.create(Match.OMITTED, ""),
+                        QuotaKey.Type.PRODUCER_BYTE_RATE),
+                bytesPerSecond);
+        broker.securityImage = state.createImage();
+    }
+
+    /** Sends a Metadata request of about {@code sizeBytes}, to which no byte quota applies. */
+    private void assertRequestCompletes(List<SimulatedSocket> otherSockets, int sizeBytes, int timeoutMs) {
+        MetadataRequestData request = new MetadataRequestData();
+        request.unknownTaggedFields().add(new RawTaggedField(100, new byte[sizeBytes]));
+        SimulatedSocket socket = new SimulatedSocket(request, 12);
+        deliverInputForMs(
+                Stream.concat(otherSockets.stream(), Stream.of(socket)).toList(), timeoutMs);
+        assertThat(socket.client.hasResponse()).isTrue();
+    }
+
+    private void deliverInputForMs(List<SimulatedSocket> sockets, int durationMs) {
+        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
+            deliverInput(sockets);
+            broker.scheduler.runForMs(8);
+        }
     }
 
     @Test

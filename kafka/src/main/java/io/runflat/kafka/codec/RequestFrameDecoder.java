@@ -2,6 +2,7 @@ package io.runflat.kafka.codec;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.runflat.common.MalformedDataException;
 import io.runflat.kafka.memory.ClientMemoryBudget;
 import java.util.ArrayDeque;
@@ -58,6 +59,11 @@ public final class RequestFrameDecoder {
     /** The declared size of the frame that is being received, or 0. */
     public int getPartialFrameSize() {
         return partialFrame == null ? 0 : frameSize;
+    }
+
+    /** The received part of the incomplete frame. The decoder keeps its ownership. */
+    public ByteBuf getPartialFrame() {
+        return partialFrame == null ? Unpooled.EMPTY_BUFFER : partialFrame;
     }
 
     /** What the frame that is being received lacks after the queued input, or 0. */

@@ -9,6 +9,7 @@ import io.runflat.common.EventLoop;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.ScheduledTask;
 import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.codec.ProducePrefix;
 import io.runflat.kafka.codec.RequestDecoder;
 import io.runflat.kafka.codec.RequestFrameDecoder;
 import io.runflat.kafka.memory.ClientMemory.Pool;
@@ -65,11 +66,17 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
     private final Runnable startTask = this::startDispatching;
     private final Runnable turnTask = this::runTurn;
     private final BooleanSupplier mayHoldRequestBytes = this::mayHoldRequestBytes;
+    private final BooleanSupplier mutePartialFrame = this::mutePartialFrame;
 
     private @Nullable ScheduledTask timeoutCheck;
     private @Nullable ScheduledTask authenticationCheck;
     private @Nullable ScheduledTask unmuteTask;
+    private @Nullable ScheduledTask stallCheck;
     private boolean started;
+
+    /** Whether the incomplete frame has returned its last reservation to wait for its quota. */
+    private boolean partialFrameWaitsForQuota;
+
     private boolean memoryRetryScheduled;
     private boolean turnScheduled;
 
@@ -396,19 +403,57 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
             connection.closeChannel(String.valueOf(e.getMessage()));
         }
         if (frame != null) {
+            partialFrameWaitsForQuota = false;
             timeouts.recordCompleteFrame();
             readAdmission.recordCompleteFrame();
         }
         return frame;
     }
 
+    /** A tiny frame that waits, as during a mute, has followed the reserved one and needs no reservation. */
     private boolean mayHoldRequestBytes() {
-        return !dispatcher.isIdle() || !responses.listAppendingRequests().isEmpty();
+        int pendingBytes = dispatcher.getPendingBytes();
+        return (pendingBytes == 0 ? !dispatcher.isIdle() : pendingBytes > ReadAdmission.TINY_REQUEST_BYTES)
+                || !responses.listAppendingRequests().isEmpty();
+    }
+
+    /** Returns whether the incomplete frame is a Produce request that must wait for its quota. */
+    private boolean mutePartialFrame() {
+        ProducePrefix produce = session.isAuthenticated() && !session.hasExchange()
+                ? ProducePrefix.parsePrefix(frames.getPartialFrame())
+                : null;
+        partialFrameWaitsForQuota =
+                produce != null && dispatcher.mustWaitForQuota(produce, frames.getPartialFrameSize());
+        return partialFrameWaitsForQuota;
+    }
+
+    private void scheduleStallCheck() {
+        if (stallCheck == null && readAdmission.isFrameAdmitted()) {
+            stallCheck = loop.scheduleMs(ReadAdmission.STALL_CHECK_INTERVAL_MS, this::checkStall);
+        }
+    }
+
+    /** While a turn is scheduled, the broker delays the frame, and not the client. */
+    private void checkStall() {
+        stallCheck = null;
+        if (readAdmission.isFrameAdmitted()
+                && !turnScheduled
+                && readAdmission.pollStall(frames.getMissingFrameBytes())) {
+            connection.closeChannel(
+                    "request memory is exhausted and an incomplete request has stalled while others wait");
+        } else {
+            scheduleStallCheck();
+        }
     }
 
     private boolean hasReadMemory() {
-        boolean admitted = readAdmission.tryAdmitRead(!responses.isEmpty(), frames.getPartialFrameSize());
+        boolean admitted = readAdmission.tryAdmitRead(
+                !responses.isEmpty(),
+                frames.getPartialFrameSize(),
+                frames.getPartialFrame().readableBytes(),
+                mutePartialFrame);
         if (admitted) {
+            scheduleStallCheck();
             memoryWait.reset();
         } else if (!memoryRetryScheduled) {
             CodeProbes.recordHit("kafka.request_memory_exhausted");
@@ -426,7 +471,9 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
             startDraining();
             return;
         }
-        if (readAdmission.pollQueueProgress() || (!channel.config().isAutoRead() && readAdmission.hasAppendBacklog())) {
+        if (readAdmission.pollQueueProgress()
+                || (partialFrameWaitsForQuota && unmuteTask != null)
+                || (!channel.config().isAutoRead() && readAdmission.hasAppendBacklog())) {
             // The broker delays the request, and closing would make the client repeat the batches that are in flight.
             timeouts.restartPartialFrameTimeout();
         }
@@ -443,7 +490,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
         shardInputs.removeInput(this);
         pacer.cancelStart(startTask);
         // A timer would retain the closed connection.
-        Stream.of(timeoutCheck, authenticationCheck, unmuteTask)
+        Stream.of(timeoutCheck, authenticationCheck, unmuteTask, stallCheck)
                 .filter(Objects::nonNull)
                 .forEach(ScheduledTask::cancel);
         dispatcher.releaseResources();

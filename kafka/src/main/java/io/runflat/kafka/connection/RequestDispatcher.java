@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.codec.CollisionGuard;
+import io.runflat.kafka.codec.ProducePrefix;
 import io.runflat.kafka.codec.RequestDecoder;
 import io.runflat.kafka.codec.RequestDecoder.DecodedRequest;
 import io.runflat.kafka.codec.RequestFrameDecoder;
@@ -251,7 +252,12 @@ final class RequestDispatcher {
             return;
         }
         if (decoded.body() instanceof ProduceRequestData produce
-                && mustWaitForQuota(produce, decoded, frame.readableBytes())) {
+                && mustWaitForQuota(
+                        new ProducePrefix(
+                                Objects.requireNonNullElse(decoded.header().clientId(), ""),
+                                produce.acks(),
+                                produce.timeoutMs()),
+                        frame.readableBytes())) {
             heap.releaseBytes();
             pendingFrame = frame;
             resumeListener.run();
@@ -310,11 +316,12 @@ final class RequestDispatcher {
                 && responses.getRequestCount() > 1;
     }
 
-    private boolean mustWaitForQuota(ProduceRequestData produce, DecodedRequest decoded, int sizeBytes) {
+    /** Mutes the connection if it returns true. A request that has passed once passes again on an open connection. */
+    boolean mustWaitForQuota(ProducePrefix produce, int sizeBytes) {
         if (produce.acks() == 0) {
             connection.recordProduceWithoutAcks();
         }
-        String clientId = Objects.requireNonNullElse(decoded.header().clientId(), "");
+        String clientId = produce.clientId();
         boolean awaitsResponse = produce.acks() != 0 && !connection.isDraining();
         ClientSession session = connection.getSession();
         return awaitsResponse

@@ -12,10 +12,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadAdmission {
     /** A connection with nothing in flight may always receive this much, so {@code max.connections} bounds the sum. */
-    static final int TINY_REQUEST_BYTES = 2048;
+    public static final int TINY_REQUEST_BYTES = 2048;
 
     /** Requests up to this size have a reserve of their own, so that they do not wait for large ones. */
     static final int SMALL_REQUEST_BYTES = 64 * 1024;
+
+    /** The interval between calls of {@link #pollStall}. */
+    public static final long STALL_CHECK_INTERVAL_MS = 500;
+
+    /** Checks are counted instead of time, so that a pause of the broker does not count against a client. */
+    private static final int MAX_STALLED_CHECK_COUNT = 4;
+
+    /** A frame asks for a reservation after this many bytes, which include the fields that select its quota. */
+    private static final int MIN_PREFIX_BYTES = 1024;
 
     private final ClientMemory pools;
     private final ClientMemoryBudget memory;
@@ -29,7 +38,12 @@ public final class ReadAdmission {
     /** For a complete frame whose bytes the broker may still hold. */
     private @Nullable Reservation heldReservation;
 
+    /** Whether {@link #frameReservation} is granted and the frame has passed its quota. */
+    private boolean isFrameAdmitted;
+
     private long observedCompletedCount;
+    private int observedMissingBytes;
+    private int stalledCheckCount;
 
     /** {@code grantListener} runs on any thread when a reserve admits the connection's request. */
     public ReadAdmission(ClientMemory memory, HeldBatchMemory heldBatches, Runnable grantListener) {
@@ -45,35 +59,74 @@ public final class ReadAdmission {
         return totalHeldBytes.get() >= memory.getLimitBytes() / 2;
     }
 
-    public boolean tryAdmitRead(boolean hasRequestsInFlight, int partialFrameSize) {
-        if (isFrameAdmitted()) {
+    private boolean isAppendBacklogFull() {
+        return totalHeldBytes.get() / 2 >= memory.getLimitBytes();
+    }
+
+    /**
+     * {@code muteForQuota} is called when a reserve grants the frame. If it returns true, the frame waits for its quota
+     * unread and without the reservation. Otherwise it must not wait for that quota later.
+     */
+    public boolean tryAdmitRead(
+            boolean hasRequestsInFlight, int partialFrameSize, int receivedBytes, BooleanSupplier muteForQuota) {
+        if (isFrameAdmitted) {
             return true;
+        }
+        if (hasGrant()) {
+            return tryAdmitGrantedFrame(muteForQuota);
         }
         if (!heldBatches.isEmpty() && hasAppendBacklog()) {
             return false;
         }
         if (!memory.isExhausted()) {
+            // The pool may have recovered after updateHeldReservation, and an idle connection has no further turn.
+            releaseHeldReservation();
             return true;
         }
         if (hasRequestsInFlight) {
             return false;
         }
-        if (partialFrameSize <= TINY_REQUEST_BYTES) {
+        // A reserve only resolves a deadlock of incomplete frames. Held batches leave the pool without it.
+        if (partialFrameSize > SMALL_REQUEST_BYTES && isAppendBacklogFull()) {
+            return false;
+        }
+        if (partialFrameSize <= TINY_REQUEST_BYTES || receivedBytes < MIN_PREFIX_BYTES) {
             return true;
         }
-        // A reserve only resolves a deadlock of incomplete frames. Held batches leave the pool without it.
-        boolean addsToBacklog =
-                partialFrameSize > SMALL_REQUEST_BYTES && totalHeldBytes.get() / 2 >= memory.getLimitBytes();
-        if (frameReservation == null && !addsToBacklog) {
+        if (frameReservation == null) {
             frameReservation = pools.getReserve(partialFrameSize).addReservation(partialFrameSize, grantListener);
             observedCompletedCount = frameReservation.getCompletedCount();
         }
-        return isFrameAdmitted();
+        return hasGrant() && tryAdmitGrantedFrame(muteForQuota);
+    }
+
+    private boolean tryAdmitGrantedFrame(BooleanSupplier muteForQuota) {
+        if (muteForQuota.getAsBoolean()) {
+            releaseFrameReservation();
+            return false;
+        }
+        isFrameAdmitted = true;
+        observedMissingBytes = Integer.MAX_VALUE;
+        return true;
+    }
+
+    /**
+     * Returns whether the admitted frame has received less than {@link #TINY_REQUEST_BYTES} in the last
+     * {@link #MAX_STALLED_CHECK_COUNT} checks, and other requests wait for its reserve.
+     */
+    public boolean pollStall(int missingFrameBytes) {
+        if (missingFrameBytes == 0 || observedMissingBytes - missingFrameBytes >= TINY_REQUEST_BYTES) {
+            observedMissingBytes = missingFrameBytes;
+            stalledCheckCount = 0;
+            return false;
+        }
+        stalledCheckCount++;
+        return isStalled() && frameReservation != null && frameReservation.hasWaitingRequests();
     }
 
     /** Returns whether the buffer of the incomplete frame may be larger than the bytes that have arrived. */
     public boolean canAllocateAhead() {
-        return isFrameAdmitted() || !memory.isExhausted();
+        return isFrameAdmitted || !memory.isExhausted();
     }
 
     /** {@code missingFrameBytes} is what the incomplete frame still lacks. */
@@ -81,7 +134,7 @@ public final class ReadAdmission {
         if (!memory.isExhausted()) {
             return Integer.MAX_VALUE;
         }
-        return Math.max(TINY_REQUEST_BYTES, isFrameAdmitted() ? missingFrameBytes : 0);
+        return Math.max(TINY_REQUEST_BYTES, isFrameAdmitted ? missingFrameBytes : 0);
     }
 
     /**
@@ -98,7 +151,7 @@ public final class ReadAdmission {
     }
 
     public void recordCompleteFrame() {
-        if (frameReservation != null && frameReservation.isGranted()) {
+        if (frameReservation != null && isFrameAdmitted) {
             frameReservation.recordCompletion();
             releaseHeldReservation();
             heldReservation = frameReservation;
@@ -109,29 +162,43 @@ public final class ReadAdmission {
 
     /**
      * Ends the reservation of a complete frame once the pool covers the frame or its bytes are released. Otherwise
-     * requests that wait for a quota, for heap or for an append would accumulate without a limit.
+     * requests that wait for heap or for an append would accumulate without a limit. Copies of its batches keep it only
+     * above the limit of the backlog, so that one blocked partition does not stop others earlier.
      */
     public void updateHeldReservation(BooleanSupplier mayHoldRequestBytes) {
-        if (heldReservation != null && (!memory.isExhausted() || !mayHoldRequestBytes.getAsBoolean())) {
+        if (heldReservation == null || (!heldBatches.isEmpty() && isAppendBacklogFull())) {
+            return;
+        }
+        if (!memory.isExhausted() || !mayHoldRequestBytes.getAsBoolean()) {
             releaseHeldReservation();
         }
     }
 
     public void releaseHeldReservation() {
         if (heldReservation != null) {
-            heldReservation.releaseBytes();
+            heldReservation.releaseBytes(false);
             heldReservation = null;
         }
     }
 
     public void releaseFrameReservation() {
         if (frameReservation != null) {
-            frameReservation.releaseBytes();
+            frameReservation.releaseBytes(isStalled());
             frameReservation = null;
         }
+        isFrameAdmitted = false;
+        stalledCheckCount = 0;
     }
 
-    private boolean isFrameAdmitted() {
+    public boolean isFrameAdmitted() {
+        return isFrameAdmitted;
+    }
+
+    private boolean isStalled() {
+        return stalledCheckCount >= MAX_STALLED_CHECK_COUNT;
+    }
+
+    private boolean hasGrant() {
         return frameReservation != null && frameReservation.isGranted();
     }
 }

@@ -36,12 +36,21 @@ final class RequestReserve {
             }
         }
 
-        /** Called once. */
-        void releaseBytes() {
+        boolean hasWaitingRequests() {
+            synchronized (RequestReserve.this) {
+                return !waiting.isEmpty();
+            }
+        }
+
+        /**
+         * Called once. If {@code isStalled}, the bytes go to the newest requests: connections stall together, so the
+         * oldest ones have probably stalled too.
+         */
+        void releaseBytes(boolean isStalled) {
             synchronized (RequestReserve.this) {
                 if (!waiting.remove(this)) {
                     budget.releaseBytes(sizeBytes);
-                    grantReservations();
+                    grantReservations(isStalled ? waiting.reversed() : waiting);
                 }
             }
         }
@@ -59,13 +68,13 @@ final class RequestReserve {
     synchronized Reservation addReservation(int sizeBytes, Runnable grantListener) {
         Reservation reservation = new Reservation(sizeBytes, grantListener);
         waiting.add(reservation);
-        grantReservations();
+        grantReservations(waiting);
         return reservation;
     }
 
-    private void grantReservations() {
-        while (!waiting.isEmpty() && budget.tryAddBytes(waiting.getFirst().sizeBytes)) {
-            Reservation reservation = waiting.removeFirst();
+    private void grantReservations(SequencedSet<Reservation> queue) {
+        while (!queue.isEmpty() && budget.tryAddBytes(queue.getFirst().sizeBytes)) {
+            Reservation reservation = queue.removeFirst();
             reservation.isGranted = true;
             reservation.grantListener.run();
         }

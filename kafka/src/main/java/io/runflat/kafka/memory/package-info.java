@@ -27,9 +27,12 @@
  *   <li>Received bytes, including batches that wait for an append: {@code queued.max.request.bytes}. At the limit, only
  *       connections with nothing in flight are read. A request above 2 KiB waits in turn for a reserve of the same
  *       size, of which there is one for requests up to 64 KiB and one for larger ones. A request that stays incomplete
- *       for 20 to 30 s closes its connection, unless waiting batches delay it or its reserve's queue advances.
+ *       for 20 to 30 s closes its connection, unless waiting batches delay it or its reserve's queue advances. A
+ *       Produce request waits for its quota before it uses a reserve. A request that uses one, and receives less than 2
+ *       KiB in 2 s while others wait, closes its connection.
  *   <li>Batches that wait for an append: half of {@code queued.max.request.bytes}. At the limit, their connections are
- *       not read. At twice the setting, all requests above 64 KiB wait.
+ *       not read. At twice the setting, all requests above 64 KiB wait, and further batches keep their request's part
+ *       of a reserve.
  *   <li>Requests in progress: an eighth of the heap each for Produce, Fetch and the rest. A connection with nothing in
  *       flight may exceed it by half with up to 1,000 fields, and may always send 64 fields with 2 KiB of strings. At
  *       the limit, requests wait. After 10 s, one other than Produce and Fetch closes its connection.
