@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
+import io.runflat.common.file.FileSystem;
 import io.runflat.storage.history.EpochTable;
 import io.runflat.storage.history.ProducerTable;
 import java.nio.file.Path;
@@ -123,6 +124,24 @@ final class LogRangesTest {
         storage.scheduler.runUntil(() -> target.getRanges().getContiguousDurableOffset() == 300, 1_000);
         storage.restartAfterPowerLoss();
         storage.assertLogEndsWith(storage.findLog(1), batches);
+    }
+
+    @Test
+    void copyConsumesSpareSpaceForItsPadding() {
+        target.skipTo(source.createCommittedSnapshot(), 0, 0);
+        storage.scheduler.runForMs(10_000);
+        RangeWriter writer = target.getRanges().createWriter(10, 300, WorkClass.BACKFILL);
+
+        for (TestBatch batch : batches.subList(10, 20)) {
+            long previousSpareBytes = storage.directory.getSpareBytes();
+            CompletableFuture<Boolean> written = new CompletableFuture<>();
+            writer.appendData(TestBatch.encodeBatches(List.of(batch)), () -> written.complete(true));
+            storage.scheduler.runUntilComplete(written);
+
+            assertThat(previousSpareBytes - storage.directory.getSpareBytes())
+                    .isGreaterThanOrEqualTo(FileSystem.BLOCK_SIZE);
+        }
+        writer.abortRange();
     }
 
     @Test

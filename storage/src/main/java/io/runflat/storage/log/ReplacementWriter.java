@@ -11,6 +11,7 @@ import io.runflat.storage.OffsetRange;
 import io.runflat.storage.RangeWriter;
 import io.runflat.storage.WorkClass;
 import io.runflat.storage.WriteTimes;
+import io.runflat.storage.file.Blocks;
 import io.runflat.storage.io.IoTask;
 import io.runflat.storage.memory.ShardMemory;
 import io.runflat.storage.segment.Extent;
@@ -94,9 +95,13 @@ final class ReplacementWriter implements RangeWriter {
             EpochHistory epochs = state.epochs.createCopy();
             runFileOperation(
                     copy.readableBytes(), writer -> writer.appendCopy(target, copy, limitOffset, epochs), written -> {
-                        services.context().status().consumeSpareBytes(copy.readableBytes());
                         memory.releaseBuffer(copy);
                         segment = Objects.requireNonNullElse(written, target);
+                        // The file grows by more than the data, since each append is padded to a block.
+                        services.context()
+                                .status()
+                                .consumeSpareBytes(
+                                        Blocks.alignUp(segment.endPosition()) - Blocks.alignUp(target.endPosition()));
                         if (!aborted) {
                             onWritten.run();
                         }
