@@ -12,6 +12,9 @@ import io.runflat.common.TopicId;
 import io.runflat.common.TransactionalProducerIds;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.transaction.TransactionRequest.ApplyDecision;
+import io.runflat.replication.transaction.TransactionResponse.Status;
+import io.runflat.storage.LogRanges;
 import io.runflat.storage.PartitionLog;
 import io.runflat.testkit.store.SimulatedObjectStore;
 import io.runflat.testkit.store.SimulatedObjectStore.Condition;
@@ -27,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Which appends stop first as the directories of a quorum fill. The reserve is 64 KiB, or about 330 batches. */
 class AppendSpaceTest {
     private static final long PRODUCER_ID = TransactionalProducerIds.createId(0, 1);
+    private static final long RETRY_TIMEOUT_MS = 2_000;
 
     private final TestCluster cluster = new TestCluster();
     private final SimulatedObjectStore store = new SimulatedObjectStore(cluster.scheduler);
@@ -117,7 +121,7 @@ class AppendSpaceTest {
     @Test
     void followerWithoutSpaceLearnsOfTheTransactionEndThatLetsItCompact() {
         configureTopic(Map.of("cleanup.policy", "compact", "segment.bytes", "4096"));
-        openTransaction();
+        openTransaction(PRODUCER_ID);
         commitKeys(100);
         setFreeSpace(150, third);
         commitKeys(1);
@@ -137,11 +141,47 @@ class AppendSpaceTest {
         } else {
             configureTopic(Map.of("cleanup.policy", "compact", "segment.bytes", "4096"));
         }
-        openTransaction();
+        openTransaction(PRODUCER_ID);
         commitKeys(100);
         setFreeSpace(150, first);
 
         assertThat(append()).isEqualTo(PartitionError.STORAGE_ERROR);
+    }
+
+    /** A transaction is open at all times, so the newest segment never ends below the last stable offset. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void overlappingTransactionsDoNotStopTheLogAndTheirBacklogIsFreed(boolean isTiered) {
+        if (isTiered) {
+            enableTiering();
+        }
+        configureTopic(isTiered ? Map.of("remote.storage.enable", "true") : Map.of("cleanup.policy", "compact"));
+        cluster.coordinatorEpoch = 0;
+        cluster.publishImage();
+        commitKeys(50);
+        openTransaction(PRODUCER_ID);
+        setFreeSpace(190, first, second, third);
+
+        for (int transactionIndex = 1; transactionIndex <= 20; transactionIndex++) {
+            appendWithRetries(1);
+            long previousStableOffset = first.getLog().getLastStableOffset();
+            openTransaction(PRODUCER_ID + transactionIndex);
+            appendWithRetries(2);
+            // The first batch of the new transaction reaches a segment before the previous transaction ends.
+            cluster.scheduler.runForMs(10_000);
+            abortTransaction(PRODUCER_ID + transactionIndex - 1);
+            appendWithRetries(1);
+            assertThat(first.getLog().getLastStableOffset())
+                    .isGreaterThan(previousStableOffset)
+                    .isLessThan(first.getLog().getCommittedOffset());
+        }
+
+        for (TestBroker broker : replicas) {
+            LogRanges ranges = broker.getLog().getRanges();
+            long backlogStartOffset =
+                    isTiered ? ranges.listHeldRanges().getFirst().range().startOffset() : ranges.getCleanOffset();
+            assertThat(backlogStartOffset).isGreaterThan(broker.getLog().getEndOffset() - 40);
+        }
     }
 
     @Test
@@ -193,10 +233,21 @@ class AppendSpaceTest {
         assertThat(cluster.scheduler.runUntilComplete(result)).isEqualTo(PartitionError.NONE);
     }
 
-    private void openTransaction() {
-        ByteBuf batch = first.createBatch(0, PRODUCER_ID, 0, 0);
+    private void openTransaction(long producerId) {
+        ByteBuf batch = first.createBatch(0, producerId, 0, 0);
         RecordBatches.setAttributesAndMaxTimestamp(batch, 0, RecordBatches.TRANSACTIONAL_FLAG, 0);
         appendToLog(batch);
+    }
+
+    /** Unlike {@link #appendToLog}, this replicates the control batch without a later append. */
+    private void abortTransaction(long producerId) {
+        ApplyDecision decision = new ApplyDecision(producerId, (short) 0, (short) 1, 1, false, true, 0);
+        CompletableFuture<Status> status = new CompletableFuture<>();
+        TestBroker coordinator = cluster.getBroker(4);
+        coordinator.execute(() -> coordinator
+                .getTransactionRouter()
+                .sendRequest(0, TestCluster.PARTITION_ID, decision, response -> status.complete(response.status())));
+        assertThat(cluster.scheduler.runUntilComplete(status)).isEqualTo(Status.APPLIED);
     }
 
     private void appendToLog(ByteBuf batch) {
@@ -214,6 +265,18 @@ class AppendSpaceTest {
     private PartitionError append() {
         cluster.scheduler.runForMs(100);
         return cluster.waitForResult(first.append(encodeRecord(0, 0))).error;
+    }
+
+    /** A batch is rejected retriably until a due pass or eviction has run. No transaction ends during the retries. */
+    private void appendWithRetries(int batchCount) {
+        for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
+            long deadlineMs = cluster.scheduler.getNowMs() + RETRY_TIMEOUT_MS;
+            PartitionError error = append();
+            while (error == PartitionError.STORAGE_ERROR && cluster.scheduler.getNowMs() < deadlineMs) {
+                error = append();
+            }
+            assertThat(error).isEqualTo(PartitionError.NONE);
+        }
     }
 
     private void commitKeys(int keyCount) {

@@ -81,10 +81,26 @@ public final class AppendSpace {
         if (!isTiered && !replica.getTopic().config().isCompacted()) {
             return 0;
         }
+        long lastStableOffset = log.getTransactionHistory().getLastStableOffset(Long.MAX_VALUE);
         return log.getRanges().listHeldRanges().stream()
                 .filter(held -> isTiered ? awaitsEviction(held.range()) : awaitsCompaction(held))
-                .mapToLong(HeldRange::sizeBytes)
+                .mapToLong(held -> measureRangeBytes(held, lastStableOffset))
                 .sum();
+    }
+
+    /**
+     * Omits the stable prefix of the range that contains {@code lastStableOffset}. Only the end of an open transaction
+     * lets that be freed, so counting it would make the transaction's batches wait for their own transaction. The log
+     * store keeps the prefix small by rolling the segment.
+     */
+    private static long measureRangeBytes(HeldRange held, long lastStableOffset) {
+        OffsetRange range = held.range();
+        if (!range.containsOffset(lastStableOffset)) {
+            return held.sizeBytes();
+        }
+        return Math.round((double) held.sizeBytes()
+                * (range.endOffset() - lastStableOffset)
+                / (range.endOffset() - range.startOffset()));
     }
 
     /** A range that the head records as lost is never evicted. */

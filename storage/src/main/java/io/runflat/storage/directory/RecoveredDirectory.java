@@ -404,6 +404,7 @@ final class RecoveredDirectory implements DataDirectory {
                 + services.segmentFiles().getSharedFiles().getCopyReserveBytes();
         long usableBytes = context.fileSystem().getUsableBytes(context.path());
         headroomBytes = usableBytes - requiredBytes + hysteresisBytes;
+        context.status().setBacklogLimitBytes(Math.max(0, headroomBytes) / BACKLOG_LIMIT_DIVISOR);
         context.status().recordSpaceCheck(usableBytes < requiredBytes);
         context.status().recordUsage(usableBytes, context.fileSystem().getTotalBytes(context.path()));
         context.status().setSpareBytes(usableBytes - requiredBytes - reserveBytes);
@@ -421,7 +422,7 @@ final class RecoveredDirectory implements DataDirectory {
 
     @Override
     public long getBacklogLimitBytes() {
-        return Math.max(0, headroomBytes) / BACKLOG_LIMIT_DIVISOR;
+        return context.status().getBacklogLimitBytes();
     }
 
     @Override

@@ -23,6 +23,7 @@ public final class DirectoryIoStatus {
     private final AtomicInteger remainingFullChecks = new AtomicInteger();
     private volatile boolean full;
     private final AtomicLong spareBytes = new AtomicLong(-1);
+    private volatile long backlogLimitBytes;
     private volatile boolean usageNeeded;
     private volatile VolumeSpace volumeSpace = VolumeSpace.UNKNOWN;
     private volatile boolean mostlyUsed;
@@ -99,6 +100,15 @@ public final class DirectoryIoStatus {
 
     public void setSpareBytes(long sizeBytes) {
         spareBytes.set(sizeBytes);
+    }
+
+    /** See {@link io.runflat.storage.DataDirectory#getBacklogLimitBytes}. */
+    public long getBacklogLimitBytes() {
+        return backlogLimitBytes;
+    }
+
+    public void setBacklogLimitBytes(long sizeBytes) {
+        backlogLimitBytes = sizeBytes;
     }
 
     /** Counts a write before the next space check does, so that a fast copy cannot fill the directory meanwhile. */

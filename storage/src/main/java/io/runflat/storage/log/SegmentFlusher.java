@@ -6,6 +6,7 @@ import io.runflat.storage.LogConfig;
 import io.runflat.storage.StorageConfig;
 import io.runflat.storage.file.Blocks;
 import io.runflat.storage.file.CompressionBackoff;
+import io.runflat.storage.io.DirectoryIoStatus;
 import io.runflat.storage.memory.BatchRun;
 import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.memory.LogTail;
@@ -33,6 +34,8 @@ final class SegmentFlusher {
 
     private static final int MAX_RUNNING_FULL_RUNS = 4;
     private static final int MAX_BACKLOG_SEGMENT_COUNT = 16;
+    private static final int SEGMENTS_PER_BACKLOG_LIMIT = 4;
+    private static final int MAX_SEGMENTS_PER_RESERVE = 128;
 
     private final ShardResources shard;
     private final StorageConfig config;
@@ -181,8 +184,24 @@ final class SegmentFlusher {
     private long getSegmentLimitBytes(JournaledLog log) {
         long backlogShareBytes = log.state.tail.getFlushableBytes() / MAX_BACKLOG_SEGMENT_COUNT;
         return Math.max(
-                log.getMaxSegmentBytes(),
+                Math.min(log.getMaxSegmentBytes(), getUnstableSegmentLimitBytes(log)),
                 Math.min(backlogShareBytes, config.segments().flushRunBytes()));
+    }
+
+    /**
+     * Compaction and eviction free only whole segments below the last stable offset. With overlapping transactions, the
+     * newest segment is never one of them, so without spare space it rolls at a fraction of the backlog limit.
+     */
+    private long getUnstableSegmentLimitBytes(JournaledLog log) {
+        DirectoryIoStatus status = shard.services.context().status();
+        if (status.hasSpareSpace()
+                || (!log.getConfig().isCompacted() && log.state.getRemoteHead() == null)
+                || log.state.getTransactionHistory().getLastStableOffset(Long.MAX_VALUE) == Long.MAX_VALUE) {
+            return Long.MAX_VALUE;
+        }
+        return Math.max(
+                status.getBacklogLimitBytes() / SEGMENTS_PER_BACKLOG_LIMIT,
+                config.segments().reservedDiskBytes() / MAX_SEGMENTS_PER_RESERVE);
     }
 
     private Segment chooseSegment(JournaledLog log, List<BatchLocation> locations, boolean defers) {
