@@ -1,5 +1,8 @@
 package io.runflat.kafka;
 
+import io.runflat.metadata.security.QuotaKey;
+import io.runflat.metadata.SecurityState;
+import io.runflat.common.PartitionId;
 import static io.runflat.kafka.TestBatches.createBatch;
 import static io.runflat.kafka.TestRequests.createProduce;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -50,6 +53,30 @@ class InputBarrierTest extends ProduceFixture {
         assertThat(result).hasValue(1 + MAX_REQUEST_COUNT + 10);
     }
 
+    @Test
+    void waitsForAThrottledConnectionOnlyIfItIsAProducerOfThePartition() {
+        SecurityState state = new SecurityState();
+        state.setQuota(
+                new QuotaKey(
+                        QuotaKey.Selector.create(QuotaKey.Match.DEFAULT, ""),
+                        QuotaKey.Selector.create(QuotaKey.Match.OMITTED, ""),
+                        QuotaKey.Type.PRODUCER_BYTE_RATE),
+                1_000L);
+        broker.securityImage = state.createImage();
+        for (int index = 0; index < 200; index++) {
+            client.sendRequest(createProduce(topic, createBatch(20_000)), 13);
+        }
+        broker.scheduler.runForMs(100);
+        AtomicInteger result = startBarrier(topic.id());
+        AtomicInteger otherResult = new AtomicInteger(NOT_REACHED);
+        pollBarrier(new PartitionId(topic.id(), 1), getNowMs(), otherResult);
+
+        broker.scheduler.runForMs(1_000);
+
+        assertThat(otherResult).doesNotHaveValue(NOT_REACHED);
+        assertThat(result).hasValue(NOT_REACHED);
+    }
+
     /** Held batches may occupy the memory, or the requests in flight, for which the connection waits. */
     @Test
     void skipsABlockedProducerWhileAFlushOfThisBrokerIsStalled() {
@@ -86,12 +113,12 @@ class InputBarrierTest extends ProduceFixture {
         long timeMs = getNowMs();
         long startCount = broker.scheduler.getEventCount();
         for (int index = 0; index < 100_000; index++) {
-            assertThat(broker.clientInput.hasDispatchedInput(topic.id(), timeMs))
+            assertThat(broker.clientInput.hasDispatchedInput(new PartitionId(topic.id(), 0), timeMs))
                     .isFalse();
         }
         broker.scheduler.runForMs(100);
 
-        assertThat(broker.clientInput.hasDispatchedInput(topic.id(), timeMs)).isTrue();
+        assertThat(broker.clientInput.hasDispatchedInput(new PartitionId(topic.id(), 0), timeMs)).isTrue();
         assertThat(broker.scheduler.getEventCount() - startCount).isLessThan(1_000);
     }
 
@@ -125,15 +152,15 @@ class InputBarrierTest extends ProduceFixture {
     /** The result is set to the partition's batch count when the barrier is reached. */
     private AtomicInteger startBarrier(TopicId topicId) {
         AtomicInteger result = new AtomicInteger(NOT_REACHED);
-        pollBarrier(topicId, getNowMs(), result);
+        pollBarrier(new PartitionId(topicId, 0), getNowMs(), result);
         return result;
     }
 
-    private void pollBarrier(TopicId topicId, long timeMs, AtomicInteger result) {
-        if (broker.clientInput.hasDispatchedInput(topicId, timeMs)) {
+    private void pollBarrier(PartitionId partitionId, long timeMs, AtomicInteger result) {
+        if (broker.clientInput.hasDispatchedInput(partitionId, timeMs)) {
             result.set(partition.batches.size());
         } else {
-            broker.scheduler.scheduleMs(1, () -> pollBarrier(topicId, timeMs, result));
+            broker.scheduler.scheduleMs(1, () -> pollBarrier(partitionId, timeMs, result));
         }
     }
 

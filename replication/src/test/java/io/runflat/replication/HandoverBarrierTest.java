@@ -1,5 +1,6 @@
 package io.runflat.replication;
 
+import io.runflat.common.PartitionId;
 import static io.runflat.common.RecordBatches.NO_PRODUCER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -278,7 +279,7 @@ class HandoverBarrierTest {
         AtomicInteger reportCount = new AtomicInteger();
         leader.setClientInput(new ClientInput() {
             @Override
-            public boolean hasDispatchedInput(TopicId topicId, long timeMs) {
+            public boolean hasDispatchedInput(PartitionId partitionId, long timeMs) {
                 return true;
             }
 
@@ -380,6 +381,19 @@ class HandoverBarrierTest {
     }
 
     /** After a timeout, the client would retry on a new connection, whose first batch would wait again. */
+    @Test
+    void shortTimeoutOfOneClientDoesNotFenceTheFormerLeader() {
+        electLeader(2);
+        delayInput();
+        leader.appendTimeoutMs = 200;
+        leader.appendFromClient(2, CONNECTION_ID + 1);
+        cluster.scheduler.runForMs(1_000);
+
+        AppendResult forwarded = formerLeader.appendFromClient(1, CONNECTION_ID);
+
+        assertThat(cluster.waitForResult(forwarded).error).isEqualTo(PartitionError.NONE);
+    }
+
     @Test
     void firstBatchWaitsForAtMostHalfOfItsTimeout() {
         electLeader(2);

@@ -68,6 +68,7 @@ final class TestBroker {
     private static final long LEASE_MS = 1_000;
 
     final int id;
+    int appendTimeoutMs = 30_000;
     final Endpoint endpoint;
     final SimulatedFileSystem fileSystem;
     final Set<Path> readOnlyFiles = new HashSet<>();
@@ -433,7 +434,7 @@ final class TestBroker {
                         : responseTimeMs[0];
         execute(() -> {
             AppendOrigin origin = connectionId == NO_CONNECTION ? null : createOrigin(connectionId, getResponseTimeMs);
-            AppendRequest request = new AppendRequest(origin, 30_000)
+            AppendRequest request = new AppendRequest(origin, appendTimeoutMs)
                     .setBatch(batch, 0, RecordBatches.getSize(batch, 0))
                     .setTransactionalClient(transactionalClient)
                     .setViolatesTopicRules(batchesViolateTopicRules || batch.equals(forbiddenBatch));

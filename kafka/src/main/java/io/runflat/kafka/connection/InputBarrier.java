@@ -3,7 +3,7 @@ package io.runflat.kafka.connection;
 import io.runflat.common.Clock;
 import io.runflat.common.EventLoop;
 import io.runflat.common.SocketPollTracker;
-import io.runflat.common.TopicId;
+import io.runflat.common.PartitionId;
 import io.runflat.replication.ClientInput;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,11 +59,12 @@ public final class InputBarrier implements ClientInput {
     }
 
     @Override
-    public boolean hasDispatchedInput(TopicId topicId, long timeMs) {
-        long topicBit = InputProgress.getTopicBit(topicId);
+    public boolean hasDispatchedInput(PartitionId partitionId, long timeMs) {
+        long topicBit = InputProgress.getTopicBit(partitionId.topicId());
+        long partitionBit = InputProgress.getPartitionBit(partitionId);
         boolean isDispatched = true;
         for (ShardInputs shard : shards) {
-            if (shard.timesMsByTopicBit[Long.numberOfTrailingZeros(topicBit)] < timeMs) {
+            if (shard.publishedTimes.getTimeMs(topicBit, partitionBit) < timeMs) {
                 isDispatched = false;
                 shard.requestScans(topicBit);
             }
@@ -86,7 +87,7 @@ public final class InputBarrier implements ClientInput {
         private volatile long scanEndMs;
 
         /** Never modified after its publication. */
-        private volatile long[] timesMsByTopicBit = createTimes(Long.MIN_VALUE);
+        private volatile DispatchTimes publishedTimes = new DispatchTimes(Long.MIN_VALUE);
 
         /** Each connection outside {@link #activeInputs} was idle at this time. */
         private long idleTimeMs = Long.MIN_VALUE;
@@ -121,14 +122,14 @@ public final class InputBarrier implements ClientInput {
             long polledNanos = polls.getPolledTimeNanos();
             long nowMs = clock.getMonotonicMs();
             idleTimeMs = Math.floorDiv(polledNanos, 1_000_000);
-            long[] timesMs = createTimes(idleTimeMs);
-            long settledTimeMs = idleTimeMs;
+            DispatchTimes times = new DispatchTimes(idleTimeMs);
             List<Input> awaitedInputs = new ArrayList<>(0);
             for (var iterator = activeInputs.iterator(); iterator.hasNext(); ) {
                 Input input = iterator.next();
                 InputProgress progress = input.getProgress();
+                InputProgress.State state = input.getInputState(polledNanos);
                 if (progress.updateProgress(
-                        input.getInputState(polledNanos),
+                        state,
                         idleTimeMs,
                         input.getMinSendTimeMs(),
                         nowMs < stallEndMs,
@@ -136,19 +137,12 @@ public final class InputBarrier implements ClientInput {
                     iterator.remove();
                     continue;
                 }
-                settledTimeMs = Math.min(settledTimeMs, progress.getSettledTimeMs());
-                for (long mask = progress.getTopicMask(); mask != 0; mask &= mask - 1) {
-                    int index = Long.numberOfTrailingZeros(mask);
-                    timesMs[index] = Math.min(timesMs[index], progress.getAppendedTimeMs());
-                }
+                times.addConnection(progress, state == InputProgress.State.MUTED);
                 if ((progress.getTopicMask() & awaitedTopicMask.get()) != 0) {
                     awaitedInputs.add(input);
                 }
             }
-            for (int index = 0; index < timesMs.length; index++) {
-                timesMs[index] = Math.min(timesMs[index], settledTimeMs);
-            }
-            timesMsByTopicBit = timesMs;
+            publishedTimes = times;
             awaitedInputs.forEach(Input::onInputAwaited);
             if (nowMs < scanEndMs) {
                 loop.scheduleMs(SCAN_INTERVAL_MS, this::scanInputs);
@@ -161,12 +155,6 @@ public final class InputBarrier implements ClientInput {
         private static BooleanSupplier captureAppends(Input input) {
             List<QueuedResponse> requests = input.listAppendingRequests();
             return () -> requests.stream().anyMatch(QueuedResponse::isAppending);
-        }
-
-        private static long[] createTimes(long timeMs) {
-            long[] timesMs = new long[Long.SIZE];
-            Arrays.fill(timesMs, timeMs);
-            return timesMs;
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.runflat.kafka.connection;
 
+import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -23,6 +24,9 @@ public final class InputProgress {
     /** The bits of the topics to which the connection has sent a batch that can be forwarded. */
     private long topicMask;
 
+    /** Likewise for partitions. */
+    private long partitionMask;
+
     private boolean hasProduced;
 
     /** All further requests reach the socket at or after this time. */
@@ -44,15 +48,26 @@ public final class InputProgress {
         return 1L << ((topicId.hashCode() * 0x9E3779B9) >>> (Integer.SIZE - 6));
     }
 
-    public void recordProduce(TopicId topicId, boolean canBeForwarded) {
+    /** Returns one of 64 bits, which differs among 64 consecutive partitions of a topic. */
+    static long getPartitionBit(PartitionId partitionId) {
+        return Long.rotateLeft(getTopicBit(partitionId.topicId()), partitionId.index());
+    }
+
+    public void recordProduce(PartitionId partitionId, boolean canBeForwarded) {
         hasProduced = true;
         if (canBeForwarded) {
+            TopicId topicId = partitionId.topicId();
             topicMask |= getTopicBit(topicId);
+            partitionMask |= getPartitionBit(partitionId);
         }
     }
 
     long getTopicMask() {
         return topicMask;
+    }
+
+    long getPartitionMask() {
+        return partitionMask;
     }
 
     long getDispatchedTimeMs() {

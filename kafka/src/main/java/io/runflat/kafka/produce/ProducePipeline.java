@@ -87,7 +87,7 @@ final class ProducePipeline {
                     boolean canBeForwarded = length >= RecordBatches.HEADER_SIZE
                             && RecordBatches.getProducerId(frame, index) == RecordBatches.NO_PRODUCER_ID
                             && operation.getTiming().allowsForwarding();
-                    connection.getInputProgress().recordProduce(topic.id(), canBeForwarded);
+                    connection.getInputProgress().recordProduce(partitionId, canBeForwarded);
                     UnresolvedRejections.Rejection earlier =
                             unknownPartitions.removeRejection(reference, partitionId.index());
                     response.addResult(getAppend(appends, partitionId, operation)

@@ -60,6 +60,6 @@ final class ForwardingFlush {
         return !holdsBatches
                 && forwarder
                         .getClientInput()
-                        .hasDispatchedInput(request.partitionId().topicId(), startTimeMs);
+                        .hasDispatchedInput(request.partitionId(), startTimeMs);
     }
 }

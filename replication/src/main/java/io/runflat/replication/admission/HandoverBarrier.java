@@ -31,6 +31,9 @@ final class HandoverBarrier {
     /** See {@link io.runflat.replication.ClientInput#recordStalledFlush}. Several times the duration of a flush. */
     private static final long STALL_TIME_MS = 400;
 
+    /** A fence refuses the batches of all clients, so no client's timeout may bring it forward. */
+    private static final long MIN_FENCE_DELAY_MS = 2_000;
+
     private record FlushKey(int brokerId, int ingressEpoch) {}
 
     /** One flush at a time serves all connections. */
@@ -69,7 +72,8 @@ final class HandoverBarrier {
     @Nullable
     Decision checkBatch(IncomingBatch batch) {
         // A client that timed out would retry on a new connection, whose first batch would wait again.
-        boolean canWait = batch.canWait(Math.min(LONG_WAIT_MS, batch.timeoutMs / 2));
+        boolean canWait = batch.canWait(Math.min(LONG_WAIT_MS, batch.timeoutMs / 2))
+                || (!shard.areReadsStopped() && shard.getTimeMs() - batch.arrivalTimeMs < MIN_FENCE_DELAY_MS);
         FormerLeaders formerLeaders = ingress.findFormerLeaders();
         if (formerLeaders == null) {
             if (canWait && !succession.isPredecessorFenced()) {

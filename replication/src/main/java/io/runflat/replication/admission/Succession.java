@@ -167,7 +167,7 @@ final class Succession {
                     && (findIngress() == null
                             || forwarder
                                     .getClientInput()
-                                    .hasDispatchedInput(replica.getId().topicId(), startTimeMs))) {
+                                    .hasDispatchedInput(replica.getId(), startTimeMs))) {
                 preparedEpoch = partitionEpoch;
             }
             return currentEpoch > partitionEpoch || isPreparedFor(partitionEpoch);
