@@ -1,13 +1,13 @@
 package io.runflat.kafka;
 
-import io.runflat.metadata.security.QuotaKey;
-import io.runflat.metadata.SecurityState;
-import io.runflat.common.PartitionId;
 import static io.runflat.kafka.TestBatches.createBatch;
 import static io.runflat.kafka.TestRequests.createProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
+import io.runflat.metadata.SecurityState;
+import io.runflat.metadata.security.QuotaKey;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
@@ -118,7 +118,8 @@ class InputBarrierTest extends ProduceFixture {
         }
         broker.scheduler.runForMs(100);
 
-        assertThat(broker.clientInput.hasDispatchedInput(new PartitionId(topic.id(), 0), timeMs)).isTrue();
+        assertThat(broker.clientInput.hasDispatchedInput(new PartitionId(topic.id(), 0), timeMs))
+                .isTrue();
         assertThat(broker.scheduler.getEventCount() - startCount).isLessThan(1_000);
     }
 

@@ -6,9 +6,10 @@ import io.runflat.common.PartitionId;
 @FunctionalInterface
 public interface ClientInput {
     /**
-     * Returns whether the partition's batches without a producer ID that arrived before the monotonic {@code timeMs} have
-     * been passed to their partitions. The caller repeats the call until then. A blocked connection is skipped unless
-     * it has sent such a batch to the topic before, or under a quota to the partition. Its requests then have a lower {@link AppendOrigin#minArrivalTimeMs}.
+     * Returns whether the partition's batches without a producer ID that arrived before the monotonic {@code timeMs}
+     * have been passed to their partitions. The caller repeats the call until then. A blocked connection is skipped
+     * unless it has sent such a batch to the topic before, or under a quota to the partition. Its requests then have a
+     * lower {@link AppendOrigin#minArrivalTimeMs}.
      */
     boolean hasDispatchedInput(PartitionId partitionId, long timeMs);
 

@@ -1,10 +1,9 @@
 package io.runflat.replication;
 
-import io.runflat.common.PartitionId;
 import static io.runflat.common.RecordBatches.NO_PRODUCER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.common.TopicId;
+import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.AlterPartitionsRequest.Action;
 import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.replication.TestBroker.AppendResult;

@@ -175,6 +175,18 @@ final class SegmentSorterTest {
     }
 
     @Test
+    void sortDoesNotStartWithoutSpaceForItsCopies() throws IOException {
+        writeLogs(_ -> {});
+        storage.fileSystem.setCapacityBytes(sumFileBytes("") + 700 * 1024);
+
+        restartWithoutDeferral();
+        storage.scheduler.runForMs(2_000);
+
+        assertThat(storage.listFiles(".copy")).isEmpty();
+        assertAllBatches();
+    }
+
+    @Test
     void nearlyFullDirectorySortsWithoutBecomingFull() throws IOException {
         writeLogs(_ -> {});
         storage.fileSystem.setCapacityBytes(sumFileBytes("") + 850 * 1024);

@@ -2,11 +2,10 @@ package io.runflat.kafka.connection;
 
 import io.runflat.common.Clock;
 import io.runflat.common.EventLoop;
-import io.runflat.common.SocketPollTracker;
 import io.runflat.common.PartitionId;
+import io.runflat.common.SocketPollTracker;
 import io.runflat.replication.ClientInput;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -129,11 +128,7 @@ public final class InputBarrier implements ClientInput {
                 InputProgress progress = input.getProgress();
                 InputProgress.State state = input.getInputState(polledNanos);
                 if (progress.updateProgress(
-                        state,
-                        idleTimeMs,
-                        input.getMinSendTimeMs(),
-                        nowMs < stallEndMs,
-                        () -> captureAppends(input))) {
+                        state, idleTimeMs, input.getMinSendTimeMs(), nowMs < stallEndMs, () -> captureAppends(input))) {
                     iterator.remove();
                     continue;
                 }

@@ -57,9 +57,6 @@ final class ForwardingFlush {
         boolean holdsBatches = info != null
                 && (info.leader() == shard.getBrokerId()
                         || (info.recovering() && info.leaderEpoch() < request.ingressEpoch()));
-        return !holdsBatches
-                && forwarder
-                        .getClientInput()
-                        .hasDispatchedInput(request.partitionId(), startTimeMs);
+        return !holdsBatches && forwarder.getClientInput().hasDispatchedInput(request.partitionId(), startTimeMs);
     }
 }

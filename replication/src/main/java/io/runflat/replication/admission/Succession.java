@@ -165,9 +165,7 @@ final class Succession {
             int currentEpoch = replica.getInfo().partitionEpoch();
             if (currentEpoch == partitionEpoch
                     && (findIngress() == null
-                            || forwarder
-                                    .getClientInput()
-                                    .hasDispatchedInput(replica.getId(), startTimeMs))) {
+                            || forwarder.getClientInput().hasDispatchedInput(replica.getId(), startTimeMs))) {
                 preparedEpoch = partitionEpoch;
             }
             return currentEpoch > partitionEpoch || isPreparedFor(partitionEpoch);
