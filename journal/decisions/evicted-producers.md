@@ -48,6 +48,26 @@ One run: three brokers with heaps of 256 MiB on four shared cores, 10 partitions
 | 4,000 retries of deleted batches on that follower, after its restart and election | All got their original offsets; p50 0.7 ms, p99 3.6 ms |
 | 12,000 attempts of new producers' second batches | All refused |
 
+## Corrupt pages in the simulator
+
+Seed 8 of `PRODUCER_EXPIRY` corrupted a page. The replica dropped it, as designed, and `ProducerStateChecker` reported P3. The first response was to exclude `.producers` files from bit rot. A review judged that a weakening, because no seed could then test a corrupt page.
+
+The fault is back. `CorruptProducerPages` records each such file, and the checker accepts an unknown producer only if all of this holds:
+
+- Its ID is in the interval of a page of that partition that the simulator has corrupted, and its last committed batch ends within that page.
+- The replica is on the corrupted disk, or has installed a snapshot while it followed a broker with such a replica. A new generation or a new absent range counts as a snapshot, and a disk stays eligible after a wipe.
+- `findExpiredEndOffset` covers that batch, so the replica knows what it has forgotten.
+
+The checks of duplicates, order and sequence errors have no exemption.
+
+| Seeds 1 to 60 of `PRODUCER_EXPIRY` | Corruptions of pages | Pages lost | Exemptions | Failed seeds |
+|---|---|---|---|---|
+| As committed | 2 | 1 | 0 | 0 |
+| A temporary build that corrupts a page with every fault | 1,185 | 174 | 100 | 0 |
+
+Two mutations of the temporary build ran for 150 s each, and did not finish the 60 seeds. If `forgetPage` records no bounds, at least 11 seeds fail. If the exemption does not follow snapshots, seed 9 fails.
+The committed fault mix rarely reaches the exemption, so CI's seeds do not cover it.
+
 ## Not built
 
 After a forced election, any unknown producer may still start at any sequence. Recording the next producer ID with the election would exempt later producers, but needs a field in every partition's metadata.

@@ -84,7 +84,7 @@ public final class ClusterSimulator {
         boolean hasTable = (scheduler.createRandom().nextBoolean() && !losesRecords() && !topicNames.isEmpty())
                 || config.scenario() == Scenario.RETENTION_CHANGES;
         AdminClient admin = new AdminClient(cluster, history, topicNames, hasTable);
-        this.faults = new SimulatedFaultInjector(cluster, admin, convergence);
+        this.faults = new SimulatedFaultInjector(cluster, admin, convergence, history.getCorruptPages());
         clients.add(admin);
         if (losesRecords()) {
             topicNames.forEach(name -> clients.add(new LossyLogClient(cluster, history, name)));
@@ -182,9 +182,11 @@ public final class ClusterSimulator {
         }
         cluster.addImageListener(new MetadataChecker(replicaChecker, cluster::getAcceptedLossVersion)::checkImage);
         for (SimulatedBroker broker : cluster.getBrokers()) {
+            history.getCorruptPages().observeBroker(broker);
             broker.setReplicaListener(partition -> {
                 replicaChecker.observeReplica(broker, partition);
                 minInsyncChecker.observeReplica(partition);
+                history.getCorruptPages().observeReplica(broker, partition);
                 if (tiering != null) {
                     tiering.observeReplica(broker, partition);
                 }

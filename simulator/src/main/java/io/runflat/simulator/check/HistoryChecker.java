@@ -42,6 +42,7 @@ public final class HistoryChecker {
     private final Set<TopicId> compactedTopicIds = new HashSet<>();
     private final Set<TopicId> compactedTransactionTopicIds = new HashSet<>();
     private final KeyValueChecker keyValueChecker = new KeyValueChecker();
+    private final CorruptProducerPages corruptPages = new CorruptProducerPages();
     private final LongSupplier nowMs;
 
     private long acknowledgmentCount;
@@ -65,6 +66,10 @@ public final class HistoryChecker {
 
     public KeyValueChecker getKeyValueChecker() {
         return keyValueChecker;
+    }
+
+    public CorruptProducerPages getCorruptPages() {
+        return corruptPages;
     }
 
     public long getAcknowledgmentCount() {

@@ -4,6 +4,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.simulator.check.ConvergenceChecker;
+import io.runflat.simulator.check.CorruptProducerPages;
 import io.runflat.simulator.check.ScrubChecker;
 import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.SimulatedBroker;
@@ -41,6 +42,7 @@ final class DataLossFaults {
 
     private final SimulatedCluster cluster;
     private final ConvergenceChecker convergence;
+    private final CorruptProducerPages corruptPages;
     private final FaultTimer timer;
     private final RandomGenerator random;
     private final List<DiskCopy> copies = new ArrayList<>();
@@ -49,9 +51,14 @@ final class DataLossFaults {
     private boolean hasCorruptedSegments;
     private @Nullable ScrubChecker pendingScrub;
 
-    DataLossFaults(SimulatedCluster cluster, ConvergenceChecker convergence, FaultTimer timer) {
+    DataLossFaults(
+            SimulatedCluster cluster,
+            ConvergenceChecker convergence,
+            CorruptProducerPages corruptPages,
+            FaultTimer timer) {
         this.cluster = cluster;
         this.convergence = convergence;
+        this.corruptPages = corruptPages;
         this.timer = timer;
         this.random = cluster.getScheduler().createRandom();
     }
@@ -104,8 +111,6 @@ final class DataLossFaults {
         boolean hitsAnyFile = cluster.getConfig().toleratesUndetectedLoss() && random.nextBoolean();
         List<Path> files = fileSystem.listFiles().stream()
                 .filter(file -> hitsAnyFile || isSegmentOrIndex(file))
-                // Without its page a producer is forgotten, and the checkers permit none of the consequences.
-                .filter(file -> !file.toString().endsWith(".producers"))
                 .toList();
         if (files.isEmpty()) {
             return;
@@ -117,6 +122,9 @@ final class DataLossFaults {
         hasCorruptedSegments = true;
         startScrubCheck(broker);
         try {
+            if (file.toString().endsWith(".producers")) {
+                corruptPages.recordCorruption(broker, disk, file);
+            }
             int size = (int) fileSystem.getFileSize(file);
             for (int count = random.nextInt(1, 9); count > 0 && size > 0; count--) {
                 int position =

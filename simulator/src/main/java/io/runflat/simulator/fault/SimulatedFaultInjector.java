@@ -3,6 +3,7 @@ package io.runflat.simulator.fault;
 import io.runflat.common.CodeProbes;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.simulator.check.ConvergenceChecker;
+import io.runflat.simulator.check.CorruptProducerPages;
 import io.runflat.simulator.cluster.FaultType;
 import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.Scenario;
@@ -38,7 +39,11 @@ public final class SimulatedFaultInjector {
     private boolean active;
 
     /** Must be created before the brokers start. */
-    public SimulatedFaultInjector(SimulatedCluster cluster, AdminClient admin, ConvergenceChecker convergence) {
+    public SimulatedFaultInjector(
+            SimulatedCluster cluster,
+            AdminClient admin,
+            ConvergenceChecker convergence,
+            CorruptProducerPages corruptPages) {
         this.cluster = cluster;
         this.admin = admin;
         this.random = cluster.getScheduler().createRandom();
@@ -48,7 +53,7 @@ public final class SimulatedFaultInjector {
         this.failoverFaults = new FailoverFaults(cluster, timer, networkFaults, admin::changeMinInsyncReplicas);
         this.requestFaults = new ControlRequestFaults(cluster, timer);
         this.storageFaults = new StorageFaults(cluster, timer);
-        this.dataLossFaults = new DataLossFaults(cluster, convergence, timer);
+        this.dataLossFaults = new DataLossFaults(cluster, convergence, corruptPages, timer);
         this.singleFaults = new SingleFaults(cluster, admin, convergence, timer);
         cluster.getBrokers().forEach(broker -> broker.setChannelDecorator(requestFaults::decorateChannel));
     }

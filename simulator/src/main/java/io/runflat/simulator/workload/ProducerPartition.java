@@ -152,7 +152,8 @@ final class ProducerPartition {
         lastBrokerId = brokerId;
         lastResponseSucceeded &= !leaderChanged;
         if (oldest) {
-            ProducerStateChecker.checkReplicas(producer.cluster.getBrokers(), batch);
+            ProducerStateChecker.checkReplicas(
+                    producer.cluster.getBrokers(), producer.history.getCorruptPages(), batch);
         }
         return new Attempt(index, brokerId, batch);
     }
