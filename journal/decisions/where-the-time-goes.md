@@ -214,3 +214,8 @@ What stands in the way, by its effect on the p99:
 4. **Packets.** A broker sends 25,000 per second and the relay 6,800, and a round trip takes 14 ms where the relay's whole path takes 6. Holding fetches shortened the round trip to 8 ms, but added as much to the wait.
 
 The balancer lowered the busiest shard from 148% to 113% of the mean within six minutes, by its own estimate.
+
+## Version 0.5.0
+
+Questions for a fifth of the fleet, and then for 60 brokers, before any change for speed: with the replay on machines of its own, does it still delay the tail?
+What do stalls of 7 and 30 s cost when each broker has 160 client connections? Which brokers set the p99, and are they demoted?
