@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
+import io.runflat.control.protocol.AllocateProducerIdsRequest;
 import io.runflat.control.protocol.ElectLeadersRequest;
 import io.runflat.control.protocol.ReportPositionsRequest;
+import io.runflat.metadata.MetadataRecord.ProducerIdBounds;
 import io.runflat.storage.EpochMarker;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,27 @@ class RepeatedForcedElectionTest {
         forceElection();
 
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
+    }
+
+    @Test
+    void eachElectionRecordsTheNextProducerId() {
+        long firstBoundId = allocateProducerIds();
+        List.of(1, 2, 3).forEach(cluster::crashBroker);
+        int epoch = electAndCrashFirstBroker(new LogPosition(0, 100));
+        restartAndReportLog(2, new LogPosition(epoch, 110), 0, COMMON_MARKER, new EpochMarker(epoch, 100, 8));
+        long secondBoundId = allocateProducerIds();
+        assertThat(cluster.getImage().producerIdBounds()).isEqualTo(new ProducerIdBounds(firstBoundId, firstBoundId));
+
+        forceElection();
+
+        assertThat(cluster.getImage().producerIdBounds()).isEqualTo(new ProducerIdBounds(secondBoundId, secondBoundId));
+    }
+
+    /** Returns the next producer ID. */
+    private long allocateProducerIds() {
+        AllocateProducerIdsRequest.Response block = cluster.send(
+                new AllocateProducerIdsRequest(2, cluster.getBroker(2).getEpoch()));
+        return block.firstProducerId() + block.count();
     }
 
     /** Returns the epoch of the forced election. */

@@ -10,6 +10,7 @@ import io.runflat.control.protocol.CreateTopicsRequest;
 import io.runflat.control.protocol.DeleteTopicsRequest;
 import io.runflat.control.protocol.Outcome;
 import io.runflat.control.protocol.UnregisterBrokerRequest;
+import io.runflat.metadata.MetadataRecord.ProducerIdBounds;
 import io.runflat.metadata.TopicCreation;
 import io.runflat.metadata.TopicInfo;
 import java.util.List;
@@ -60,6 +61,20 @@ class TopicRecreationTest {
                 .isNull();
         assertThat(cluster.getImage().topicsByName().get("other").creation().nextProducerId())
                 .isEqualTo(block.firstProducerId() + block.count());
+    }
+
+    @Test
+    void onlyARecreationOutdatesTheAllocatedProducerIds() {
+        AllocateProducerIdsRequest.Response block = cluster.send(
+                new AllocateProducerIdsRequest(1, cluster.getBroker(1).getEpoch()));
+        assertThat(cluster.send(deletion).outcomes()).containsExactly(Outcome.SUCCESS);
+        cluster.createPartition("other", 3);
+        assertThat(cluster.getImage().producerIdBounds()).isEqualTo(ProducerIdBounds.NONE);
+
+        assertThat(createSuccessor().isSuccess()).isTrue();
+
+        assertThat(cluster.getImage().producerIdBounds())
+                .isEqualTo(new ProducerIdBounds(0, block.firstProducerId() + block.count()));
     }
 
     @Test

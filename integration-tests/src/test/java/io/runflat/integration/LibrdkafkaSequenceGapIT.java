@@ -10,6 +10,7 @@ import io.runflat.local.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.AfterAll;
@@ -75,9 +76,16 @@ class LibrdkafkaSequenceGapIT {
     }
 
     /** The broker receives only the second batch, so no attempt count shows that the first is outstanding. */
-    @Test
-    void firstBatchOfNewProducerSurvivesBeingOvertakenThreeTimes() throws Exception {
-        String topic = "overtaken-first-batch";
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void firstBatchOfNewProducerSurvivesBeingOvertakenThreeTimes(boolean isRecreated) throws Exception {
+        String topic = "overtaken-first-batch-" + isRecreated;
+        if (isRecreated) {
+            clients.createTopic(new NewTopic(topic, 1, (short) 1));
+            try (Admin admin = clients.createAdmin()) {
+                admin.deleteTopics(List.of(topic)).all().get();
+            }
+        }
         try (ProduceFaultProxy proxy = startProxy(new BatchId(0, 0), 3);
                 ExternalCommand producer = startProducer(proxy, topic)) {
             proxy.hideCorruptedBatch();

@@ -3,6 +3,7 @@ package io.runflat.kafka;
 import static io.runflat.control.protocol.AllocateProducerIdsRequest.MIN_PRODUCER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.metadata.MetadataRecord;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -39,6 +40,39 @@ class InitProducerIdTest extends ProduceFixture {
                 .allMatch(producerId -> producerId >= 0)
                 .doesNotHaveDuplicates()
                 .isSorted();
+    }
+
+    @Test
+    void assignsNoIdFromBeforeALossOfProducerState() {
+        broker.scheduler.runForMs(10);
+        assertThat(initProducerId(null).producerId()).isEqualTo(MIN_PRODUCER_ID);
+        long boundId = broker.nextProducerId;
+        broker.producerIdBounds = new MetadataRecord.ProducerIdBounds(0, boundId);
+
+        assertThat(initProducerId(null).producerId()).isEqualTo(boundId);
+
+        broker.scheduler.runForMs(10);
+        broker.controllerAvailable = false;
+        assertThat(IntStream.range(1, 2 * TestBroker.PRODUCER_ID_BLOCK_SIZE)
+                        .mapToObj(_ -> initProducerId(null).producerId() - boundId))
+                .containsExactly(1L, 2L, 100L, 101L, 102L);
+    }
+
+    @Test
+    void assignsOutdatedIdsAfterOneTimeoutWhileTheControllerIsDown() {
+        broker.scheduler.runForMs(10);
+        broker.controllerAvailable = false;
+        long boundId = broker.nextProducerId;
+        broker.producerIdBounds = new MetadataRecord.ProducerIdBounds(0, boundId);
+
+        assertThat(initProducerId(null).producerId()).isEqualTo(MIN_PRODUCER_ID);
+        long startTimeMs = broker.scheduler.getNowMs();
+        assertThat(initProducerId(null).producerId()).isEqualTo(MIN_PRODUCER_ID + 1);
+        assertThat(broker.scheduler.getNowMs() - startTimeMs).isLessThan(100);
+
+        broker.controllerAvailable = true;
+        broker.scheduler.runForMs(3000);
+        assertThat(initProducerId(null).producerId()).isGreaterThanOrEqualTo(boundId);
     }
 
     private InitProducerIdResponseData initProducerId(String transactionalId) {

@@ -27,6 +27,8 @@ import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.NetworkMinority;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.Placements;
+import io.runflat.metadata.RemoteStorageState;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicCreation;
 import io.runflat.metadata.TopicDefaults;
@@ -92,6 +94,7 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
 
     final TreeMap<String, MetadataRecord.TopicTombstone> tombstones = new TreeMap<>();
     SecurityImage securityImage = SecurityImage.EMPTY;
+    MetadataRecord.ProducerIdBounds producerIdBounds = MetadataRecord.ProducerIdBounds.NONE;
 
     TestBroker() {
         this(SecurityConfig.DISABLED);
@@ -242,7 +245,11 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
                 securityImage,
                 BrokerOverrides.EMPTY,
                 tombstones,
-                ClusterVersion.LATEST);
+                ClusterVersion.LATEST,
+                RemoteStorageState.EMPTY,
+                Placements.EMPTY,
+                producerIdBounds,
+                null);
     }
 
     @Override

@@ -30,6 +30,7 @@ public record ClusterImage(
         int clusterVersion,
         RemoteStorageState remoteStorage,
         Placements placements,
+        MetadataRecord.ProducerIdBounds producerIdBounds,
         @Nullable Changes changes) {
     /** The topics that may differ from those of the image with {@code previousVersion}; see {@link MetadataDelta}. */
     public record Changes(long previousVersion, List<TopicId> topicIds) {}
@@ -68,6 +69,7 @@ public record ClusterImage(
                 clusterVersion,
                 RemoteStorageState.EMPTY,
                 Placements.EMPTY,
+                MetadataRecord.ProducerIdBounds.NONE,
                 null);
     }
 
@@ -125,7 +127,8 @@ public record ClusterImage(
                 tombstones,
                 clusterVersion,
                 remoteStorage,
-                placements);
+                placements,
+                producerIdBounds);
     }
 
     public boolean hasLogSearch() {

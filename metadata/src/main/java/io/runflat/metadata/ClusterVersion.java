@@ -89,5 +89,8 @@ public final class ClusterVersion {
     /** The offsets topic records that a coordinator has skipped changes of its transactional IDs. */
     public static final int INVALIDATED_PRODUCERS = 5;
 
+    /** Forced elections and recreations of topics record {@link MetadataRecord.ProducerIdBounds}. */
+    public static final int PRODUCER_ID_BOUNDS = 5;
+
     private ClusterVersion() {}
 }

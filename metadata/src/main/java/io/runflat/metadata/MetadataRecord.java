@@ -95,6 +95,18 @@ public sealed interface MetadataRecord {
     @WireTag(7)
     record NextProducerId(long producerId) implements MetadataRecord {}
 
+    /**
+     * The {@link NextProducerId} at the events that remove producer state, or 0 if none is recorded. A producer with a
+     * later ID has lost no state in them. Since {@link ClusterVersion#PRODUCER_ID_BOUNDS}.
+     *
+     * @param forcedElectionId at the last forced election or log search of any partition
+     * @param minNewId at the last of those, or at a later recreation of a topic. Brokers replace their lower IDs
+     */
+    @WireTag(91)
+    record ProducerIdBounds(long forcedElectionId, long minNewId) implements MetadataRecord {
+        public static final ProducerIdBounds NONE = new ProducerIdBounds(0, 0);
+    }
+
     /** Replaces the settings of a group. Since cluster version 4. */
     @WireTag(87)
     record GroupConfig(String groupId, Map<String, String> values) implements MetadataRecord {}

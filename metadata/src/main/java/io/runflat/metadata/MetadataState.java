@@ -49,6 +49,7 @@ public final class MetadataState {
     private int partitionCount;
     private int initialLeaderEpoch;
     private long nextProducerId;
+    private MetadataRecord.ProducerIdBounds producerIdBounds = MetadataRecord.ProducerIdBounds.NONE;
     private MetadataRecord.@Nullable RunningTime runningTime;
     private MetadataRecord.@Nullable VoterSet voterSet;
 
@@ -94,6 +95,7 @@ public final class MetadataState {
             case MetadataRecord.ReplacedIsrRemoval removal -> replacedIsrs.remove(removal.brokerIds());
             case MetadataRecord.InitialLeaderEpoch epoch -> applyInitialLeaderEpoch(epoch);
             case MetadataRecord.NextProducerId next -> nextProducerId = next.producerId();
+            case MetadataRecord.ProducerIdBounds bounds -> producerIdBounds = bounds;
             case MetadataRecord.RunningTime time -> runningTime = time;
             case MetadataRecord.VoterSet voters -> voterSet = voters;
             case MetadataRecord.RemoteStoreIdentity identity ->
@@ -191,6 +193,9 @@ public final class MetadataState {
         }
         records.add(new MetadataRecord.InitialLeaderEpoch(initialLeaderEpoch));
         records.add(new MetadataRecord.NextProducerId(nextProducerId));
+        if (!producerIdBounds.equals(MetadataRecord.ProducerIdBounds.NONE)) {
+            records.add(producerIdBounds);
+        }
         if (runningTime != null) {
             records.add(runningTime);
         }
@@ -241,6 +246,7 @@ public final class MetadataState {
                 clusterVersion,
                 remoteStorage,
                 placements,
+                producerIdBounds,
                 changes);
     }
 
@@ -310,6 +316,10 @@ public final class MetadataState {
 
     public long getNextProducerId() {
         return nextProducerId;
+    }
+
+    public MetadataRecord.ProducerIdBounds getProducerIdBounds() {
+        return producerIdBounds;
     }
 
     public MetadataRecord.@Nullable RunningTime findRunningTime() {

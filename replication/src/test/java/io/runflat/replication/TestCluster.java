@@ -20,7 +20,10 @@ import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.CommitRule;
 import io.runflat.metadata.DeletedPrefixes;
+import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.Placements;
+import io.runflat.metadata.RemoteStorageState;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicCreation;
@@ -80,6 +83,7 @@ final class TestCluster implements ControllerChannel {
     int recoveryMinInsyncReplicas = 2;
     int handoverTarget = PartitionInfo.NO_BROKER;
     int forcedElectionEpoch = -1;
+    MetadataRecord.ProducerIdBounds producerIdBounds = MetadataRecord.ProducerIdBounds.NONE;
     int clusterVersion = ClusterVersion.LATEST;
     boolean topicDeleted;
 
@@ -265,7 +269,19 @@ final class TestCluster implements ControllerChannel {
         TreeMap<String, TopicInfo> topicsByName = new TreeMap<>();
         topics.values().forEach(info -> topicsByName.put(info.name(), info));
         return new ClusterImage(
-                1, version, brokerInfos, topics, topicsByName, security, overrides, new TreeMap<>(), clusterVersion);
+                1,
+                version,
+                brokerInfos,
+                topics,
+                topicsByName,
+                security,
+                overrides,
+                new TreeMap<>(),
+                clusterVersion,
+                RemoteStorageState.EMPTY,
+                Placements.EMPTY,
+                producerIdBounds,
+                null);
     }
 
     @Override

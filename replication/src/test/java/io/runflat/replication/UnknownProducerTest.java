@@ -3,6 +3,7 @@ package io.runflat.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.control.protocol.AllocateProducerIdsRequest;
+import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.TopicCreation;
 import io.runflat.replication.admission.DuplicateDetector;
 import java.util.List;
@@ -10,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unknown producer may start above sequence 0 only if the partition can have lost its state. */
 class UnknownProducerTest {
@@ -69,24 +69,23 @@ class UnknownProducerTest {
         assertThat(sendRepeatedly(producerId, 7)).isEqualTo(PartitionError.NONE);
     }
 
-    @Test
-    void producerContinuesAfterAForcedElection() {
-        setCreation(new TopicCreation(0, /* hasPredecessor= */ false, NEXT_PRODUCER_ID));
-        cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
-        cluster.electLeader(1, List.of(1, 2, 3));
+    /** The first election precedes cluster version 5. The last ID is from another cluster. */
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 1000000", "true, 0", "true, 999", "true, 36028797018963968"})
+    void producerContinuesAfterAForcedElection(boolean hasBound, long idDistance) {
+        forceElection(hasBound ? NEXT_PRODUCER_ID + 1_000 : 0);
 
-        assertThat(sendRepeatedly(NEXT_PRODUCER_ID, 7)).isEqualTo(PartitionError.NONE);
+        assertThat(sendRepeatedly(NEXT_PRODUCER_ID + idDistance, 7)).isEqualTo(PartitionError.NONE);
     }
 
-    /** This ID was allocated long after the election, so its producer has lost no batch. */
-    @Test
-    @ExpectedToFail(value = "A forced election records no producer ID", withExceptions = AssertionError.class)
-    void secondBatchOfALaterProducerIsNotStoredWithoutTheFirstAfterAForcedElection() {
-        setCreation(new TopicCreation(0, /* hasPredecessor= */ false, NEXT_PRODUCER_ID));
-        cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
-        cluster.electLeader(1, List.of(1, 2, 3));
+    /** These IDs were allocated after the election, so their producers have lost no batch. */
+    @ParameterizedTest
+    @ValueSource(longs = {1_000, 1_000_000})
+    void secondBatchOfALaterProducerIsNotStoredWithoutTheFirstAfterAForcedElection(long idDistance) {
+        forceElection(NEXT_PRODUCER_ID + 1_000);
 
-        assertThat(sendRepeatedly(NEXT_PRODUCER_ID + 1_000_000, 1)).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(sendRepeatedly(NEXT_PRODUCER_ID + idDistance, 1)).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(leader.readCommitted()).isEmpty();
     }
 
     @Test
@@ -119,6 +118,13 @@ class UnknownProducerTest {
         assertThat(sendRepeatedly(EARLIER_ID, 1)).isEqualTo(PartitionError.NONE);
         assertThat(sendRepeatedly(EARLIER_ID, 0)).isNotEqualTo(PartitionError.NONE);
         assertThat(leader.readCommitted()).containsExactly(1L);
+    }
+
+    private void forceElection(long nextProducerId) {
+        setCreation(new TopicCreation(0, /* hasPredecessor= */ false, NEXT_PRODUCER_ID));
+        cluster.producerIdBounds = new MetadataRecord.ProducerIdBounds(nextProducerId, nextProducerId);
+        cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
+        cluster.electLeader(1, List.of(1, 2, 3));
     }
 
     private void setCreation(TopicCreation creation) {

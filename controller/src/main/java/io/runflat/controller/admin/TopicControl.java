@@ -109,7 +109,11 @@ public final class TopicControl {
         TopicId topicId = request.validateOnly() ? new TopicId(0, 0) : TopicId.generate(random);
         if (!request.validateOnly()) {
             LOG.info("Creating topic {} with ID {} and {} partitions", topic.name(), topicId, layout.partitionCount());
-            writer.writeRecord(new MetadataRecord.Topic(topicId, topic.name(), config, describeCreation(topic.name())));
+            TopicCreation creation = describeCreation(topic.name());
+            if (creation.hasPredecessor()) {
+                partitions.recordTopicRecreation();
+            }
+            writer.writeRecord(new MetadataRecord.Topic(topicId, topic.name(), config, creation));
             addPartitions(state.getTopic(topicId), layout, assignments, placer);
         }
         return new CreatedTopic(topicId, layout.partitionCount(), layout.replicationFactor(), config);

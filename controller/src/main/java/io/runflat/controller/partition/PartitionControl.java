@@ -6,6 +6,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.control.log.MetadataWriter;
+import io.runflat.control.protocol.AllocateProducerIdsRequest;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
@@ -190,6 +191,10 @@ public final class PartitionControl {
         }
         PartitionInfo previous = change.getPrevious();
         PartitionInfo next = change.buildPartition();
+        boolean isForcedElection = next.forcedElectionEpoch() == next.leaderEpoch() && previous.recovering();
+        if (isForcedElection || next.forcedElectionEpoch() != previous.forcedElectionEpoch()) {
+            writeProducerIdBounds(state.getNextProducerId());
+        }
         writer.writeRecord(new MetadataRecord.Partition(partitionId, next));
         countChanges(previous, next);
         if (next.recovering() != previous.recovering()) {
@@ -199,7 +204,7 @@ public final class PartitionControl {
         if (!next.recovering()) {
             timedOutTargets.remove(partitionId);
         }
-        if (next.forcedElectionEpoch() == next.leaderEpoch() && previous.recovering()) {
+        if (isForcedElection) {
             ServingSets.listSets(previous).forEach(this::recordReplacedIsr);
         }
         if (next.handoverTarget() == NO_BROKER) {
@@ -209,6 +214,20 @@ public final class PartitionControl {
         }
         if (next.recovering() && !previous.recovering()) {
             CodeProbes.recordHit("controller.recovery_started");
+        }
+    }
+
+    /** Makes brokers give new producers only IDs that the predecessor of a recreated topic cannot have known. */
+    public void recordTopicRecreation() {
+        writeProducerIdBounds(state.getProducerIdBounds().forcedElectionId());
+    }
+
+    private void writeProducerIdBounds(long forcedElectionId) {
+        var bounds = new MetadataRecord.ProducerIdBounds(forcedElectionId, state.getNextProducerId());
+        if (state.getClusterVersion() >= ClusterVersion.PRODUCER_ID_BOUNDS
+                && bounds.minNewId() >= AllocateProducerIdsRequest.MIN_PRODUCER_ID
+                && !bounds.equals(state.getProducerIdBounds())) {
+            writer.writeRecord(bounds);
         }
     }
 

@@ -22,12 +22,17 @@ import org.apache.kafka.common.protocol.Errors;
  * Gives each idempotent producer a new ID. A transactional producer gets its ID from its coordinator. It keeps one
  * whole block in reserve, so that producers can start while no controller is active. The blocks belong to the first
  * shard's event loop.
+ *
+ * <p>A block from before a forced election or a topic's recreation is <em>outdated</em>, and is used only while no
+ * controller replaces it. Such a partition cannot require a producer with its IDs to start at sequence 0.
  */
 public final class ProducerIdApi implements ApiFamily {
     private static final int BLOCK_COUNT = 2;
     private static final long ALLOCATION_TIMEOUT_MS = 2000;
     private static final long RETRY_INTERVAL_MS = 50;
     private static final long WAIT_TIMEOUT_MS = 2000;
+
+    private static final long REPLACEMENT_TIMEOUT_MS = 500;
 
     private record WaitingRequest(RequestContext context, long deadlineMs) {}
 
@@ -40,6 +45,10 @@ public final class ProducerIdApi implements ApiFamily {
     private int usedIdCount;
     private boolean timeoutScheduled;
     private boolean allocating;
+
+    /** Whether a request has waited in vain since the last allocation, so that later ones take outdated IDs at once. */
+    private boolean isReplacementOverdue;
+
     private volatile boolean stopped;
 
     public ProducerIdApi(int brokerId, Shards shards, ControllerChannel controller) {
@@ -75,16 +84,18 @@ public final class ProducerIdApi implements ApiFamily {
     }
 
     private void addRequest(RequestContext context) {
-        waitingRequests.add(new WaitingRequest(context, loop.getClock().getMonotonicMs() + WAIT_TIMEOUT_MS));
+        long timeoutMs = blocks.isEmpty() ? WAIT_TIMEOUT_MS : REPLACEMENT_TIMEOUT_MS;
+        waitingRequests.add(new WaitingRequest(context, loop.getClock().getMonotonicMs() + timeoutMs));
+        allocateBlock();
         serveWaitingRequests();
     }
 
     /** Serves in arrival order, so a burst of requests waits only for the commits of the blocks that it needs. */
     private void serveWaitingRequests() {
-
         long nowMs = loop.getClock().getMonotonicMs();
         while (!waitingRequests.isEmpty()
-                && (!blocks.isEmpty() || waitingRequests.element().deadlineMs() <= nowMs)) {
+                && (canAssignId() || waitingRequests.element().deadlineMs() <= nowMs)) {
+            isReplacementOverdue |= !canAssignId();
             assignId(waitingRequests.remove().context());
         }
         if (!waitingRequests.isEmpty() && !timeoutScheduled) {
@@ -94,6 +105,23 @@ public final class ProducerIdApi implements ApiFamily {
                 serveWaitingRequests();
             });
         }
+    }
+
+    private boolean canAssignId() {
+        return !blocks.isEmpty() && (isReplacementOverdue || !isOutdated(blocks.element()));
+    }
+
+    private boolean isOutdated(AllocateProducerIdsRequest.Response block) {
+        return block.firstProducerId() < shards.getImage().producerIdBounds().minNewId();
+    }
+
+    private void addBlock(AllocateProducerIdsRequest.Response block) {
+        while (!blocks.isEmpty() && isOutdated(blocks.element())) {
+            blocks.remove();
+            usedIdCount = 0;
+        }
+        blocks.add(block);
+        isReplacementOverdue = false;
     }
 
     private void assignId(RequestContext context) {
@@ -111,7 +139,7 @@ public final class ProducerIdApi implements ApiFamily {
     }
 
     private void allocateBlock() {
-        if (allocating || stopped || blocks.size() >= BLOCK_COUNT) {
+        if (allocating || stopped || (blocks.size() >= BLOCK_COUNT && !isOutdated(blocks.element()))) {
             return;
         }
         allocating = true;
@@ -123,7 +151,7 @@ public final class ProducerIdApi implements ApiFamily {
         controller.send(
                 new AllocateProducerIdsRequest(brokerId, broker.epoch()), ALLOCATION_TIMEOUT_MS, loop, block -> {
                     if (block.error() == ControllerError.NONE) {
-                        blocks.add(block);
+                        addBlock(block);
                         finishAllocation();
                         serveWaitingRequests();
                     } else {

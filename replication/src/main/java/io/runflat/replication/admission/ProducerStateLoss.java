@@ -17,8 +17,9 @@ import io.runflat.storage.TransactionalProducer;
  *   <li>The producer's ID lies between the lowest and the highest ID whose row the replica has lost; see
  *       {@link io.runflat.storage.ProducerHistory#findExpiredEndOffset}.
  *   <li>The topic's name was among the last 10,000 deleted ones, and the ID was allocated before the topic's creation.
- *       Each broker allocates up to 2,000 IDs in advance. For a topic of cluster version 3, any ID counts.
- *   <li>The partition has had a forced election or an accepted loss of metadata.
+ *       For a topic of cluster version 3, any ID counts.
+ *   <li>The partition has had a forced election or an accepted loss of metadata, and the ID was allocated before the
+ *       cluster's last such event. Any ID counts until one has occurred in cluster version 5.
  *   <li>The ID is from Kafka. For a topic of cluster version 4, it may also be from another cluster or from before an
  *       accepted loss.
  *   <li>The topic predates cluster version 3.
@@ -58,8 +59,18 @@ final class ProducerStateLoss {
         // Releases before 0.3.0 recorded neither a topic's predecessor nor expired producers.
         return creation == null
                 || replica.getLog().getProducerHistory().findExpiredEndOffset(producerId) > 0
-                || replica.getInfo().forcedElectionEpoch() >= 0
+                || mayPrecedeForcedElection(replica, producerId)
                 || mayContinueOtherTopic(creation, producerId);
+    }
+
+    private static boolean mayPrecedeForcedElection(ReplicaState replica, long producerId) {
+        long boundId = replica.getShard().getImage().producerIdBounds().forcedElectionId();
+        return replica.getInfo().forcedElectionEpoch() >= 0
+                && (boundId == 0 || producerId < boundId || isFromOtherHistory(producerId, boundId));
+    }
+
+    private static boolean isFromOtherHistory(long producerId, long nextProducerId) {
+        return Math.abs(producerId - nextProducerId) >= MAX_ID_DISTANCE;
     }
 
     /** The other topic is a deleted one, or belongs to another cluster or to metadata that was lost. */
@@ -69,6 +80,6 @@ final class ProducerStateLoss {
             return creation.hasPredecessor() || producerId < AllocateProducerIdsRequest.MIN_PRODUCER_ID;
         }
         return (creation.hasPredecessor() && producerId < nextProducerId)
-                || Math.abs(producerId - nextProducerId) >= MAX_ID_DISTANCE;
+                || isFromOtherHistory(producerId, nextProducerId);
     }
 }
