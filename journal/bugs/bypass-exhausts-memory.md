@@ -17,7 +17,6 @@ Found on real processes, with one stalled disk and no other fault.
 
 Segment deletions, durability callbacks and the integrity entry wait for that update. The start's entry precedes the bypassed batches, because replication infers from a
 durable batch that each earlier log start is durable.
-Each log start still keeps its callbacks on the heap until the stall ends.
 
 A bypass without drops, before the controller has recorded it, first journaled each start at once. That passed all
 earlier batches to the stalled WAL, so they stayed pinned even after drops were allowed. It now defers its starts too.

@@ -150,7 +150,15 @@ public interface PartitionLog extends BatchReader {
      * Hides the data below {@code offset}, which is at most the committed offset and may be inside a batch, and deletes
      * whole segments below it. Runs {@code onDurable} once the new start offset survives a crash.
      */
-    void advanceStartOffset(long offset, Runnable onDurable);
+    default void advanceStartOffset(long offset, Runnable onDurable) {
+        advanceStartOffset(offset, onDurable, onDurable);
+    }
+
+    /**
+     * For a caller that repeats this throughout a {@link WalBypass}: {@code onDurable} may replace the earlier
+     * callbacks of {@code requester} that have not run.
+     */
+    void advanceStartOffset(long offset, Object requester, Runnable onDurable);
 
     LogOutline createOutline();
 

@@ -331,7 +331,8 @@ public final class Leader implements OutboundStream.Listener {
 
     private void changeLogStart(long offset, int timeoutMs, @Nullable Consumer<PartitionError> callback) {
         logStart.addChange(offset, timeoutMs, callback);
-        log.advanceStartOffset(offset, () -> onLogStartDurable(self, offset));
+        long startOffset = Math.max(offset, log.getStartOffset());
+        log.advanceStartOffset(offset, this, () -> onLogStartDurable(self, startOffset));
         streams.scheduleSend(0);
         tickTask.activate();
     }

@@ -12,14 +12,17 @@ import io.runflat.storage.memory.LogTail;
 import io.runflat.storage.memory.MemoryBudget;
 import io.runflat.storage.segment.Extent;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /** The {@link WalBypass} of one log. Owned by the shard's event loop. */
 final class JournalBypass implements WalBypass {
     private static final long INACTIVE = Long.MAX_VALUE;
+
+    /** A hole may exceed a segment's limits until it has this fraction of the bytes in the bypass's holes. */
+    private static final int DROPPED_BYTES_PER_HOLE_BYTE = 32;
 
     /** The part of the open log that a bypass needs. */
     interface Owner {
@@ -38,8 +41,11 @@ final class JournalBypass implements WalBypass {
     private final LogState state;
     private final LogTail tail;
 
-    /** The actions that must follow the entries of the deferred update, in order. */
-    private final List<Runnable> deferredActions = new ArrayList<>(0);
+    /**
+     * The actions that must follow the entries of the deferred update, in order and by key. Whatever can repeat
+     * throughout a stall has a fixed key, so that it has one element.
+     */
+    private final SequencedMap<Object, Runnable> deferredActions = new LinkedHashMap<>();
 
     /** The start offsets of the deferred update, until drops are allowed and its skip precedes them all. */
     private final Deque<DeferredStart> deferredStarts = new ArrayDeque<>(0);
@@ -145,6 +151,9 @@ final class JournalBypass implements WalBypass {
         if (!updateDeferred) {
             journal.logStartOffset();
         } else if (!dropsAllowed) {
+            if (!deferredStarts.isEmpty() && deferredStarts.getLast().endOffset() == tail.getEndOffset()) {
+                deferredStarts.removeLast();
+            }
             deferredStarts.add(
                     new DeferredStart(state.getStartOffset(), state.getFirstBatchOffset(), tail.getEndOffset()));
         }
@@ -152,11 +161,23 @@ final class JournalBypass implements WalBypass {
 
     /** Runs {@code action} after the entries of the deferred update are submitted, or at once if there is none. */
     void runAfterUpdate(Runnable action) {
+        runAfterUpdate(action, action);
+    }
+
+    /**
+     * Like {@link #runAfterUpdate(Runnable)}, but {@code action} takes the position of a deferred one of {@code key}.
+     */
+    void runAfterUpdate(Object key, Runnable action) {
         if (updateDeferred) {
-            deferredActions.add(action);
+            deferredActions.put(key, action);
         } else {
             action.run();
         }
+    }
+
+    /** Returns whether an action of {@code key} was deferred. It never runs. */
+    boolean cancelDeferredAction(Object key) {
+        return deferredActions.remove(key) != null;
     }
 
     /** Returns whether {@code extent} is a hole of this bypass, whose size is exact. */
@@ -182,19 +203,34 @@ final class JournalBypass implements WalBypass {
         dropCommittedChunks();
     }
 
-    /** Retention deletes whole extents, so a hole ends where a segment would. */
     private void addHole(Chunk chunk) {
         long nowMs = shard.getTickTimeMs();
-        Extent previous = droppedBytes == 0 ? null : state.extents.findExtent(chunk.getBaseOffset() - 1);
+        Extent previous = state.extents.findExtent(chunk.getBaseOffset() - 1);
         if (previous != null
-                && previous.getSizeBytes() + chunk.getSizeBytes() <= log.getMaxSegmentBytes()
-                && nowMs - holeStartMs < log.getConfig().segmentMs()) {
+                && hasDropped(previous)
+                && canExtendHole(previous.getSizeBytes() + chunk.getSizeBytes(), nowMs)) {
             state.extents.extendHole(previous, chunk.getEndOffset(), chunk.getSizeBytes());
         } else {
             holeStartMs = nowMs;
             state.addHole(
                     new OffsetRange(chunk.getBaseOffset(), chunk.getEndOffset()), chunk.getSizeBytes(), Long.MAX_VALUE);
         }
+    }
+
+    /**
+     * Retention deletes whole extents, so a hole ends where a segment would. No disk limits the number of holes, so
+     * later ones are larger, and that number grows with the logarithm of their size.
+     */
+    private boolean canExtendHole(long sizeBytes, long nowMs) {
+        if (sizeBytes <= log.getMaxSegmentBytes()
+                && nowMs - holeStartMs < log.getConfig().segmentMs()) {
+            return true;
+        }
+        long holeBytes = state.extents.getHoles().stream()
+                .filter(this::hasDropped)
+                .mapToLong(Extent::getSizeBytes)
+                .sum();
+        return sizeBytes <= holeBytes / DROPPED_BYTES_PER_HOLE_BYTE;
     }
 
     private void suspendJournal() {
@@ -225,7 +261,7 @@ final class JournalBypass implements WalBypass {
         }
         updateDeferred = false;
         journal.resumeEntries(tail.endUnjournaledChunks(), deferredStarts);
-        deferredActions.forEach(Runnable::run);
+        deferredActions.values().forEach(Runnable::run);
         deferredActions.clear();
     }
 }

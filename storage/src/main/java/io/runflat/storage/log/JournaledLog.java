@@ -134,7 +134,13 @@ final class JournaledLog implements JournalBypass.Owner {
 
     /** Runs {@code callback} once the current start offset and all submitted entries are durable. */
     void submitBarrier(Runnable callback) {
-        bypass.runAfterUpdate(() -> shard.submitter.submitBarrier(callback));
+        submitBarrier(callback, callback);
+    }
+
+    /** Like {@link #submitBarrier(Runnable)}, but cancels the barrier of {@code key} that a bypass still defers. */
+    void submitBarrier(Object key, Runnable callback) {
+        bypass.cancelDeferredAction(key);
+        bypass.runAfterUpdate(key, () -> shard.submitter.submitBarrier(callback));
     }
 
     /** Also waits for a start offset whose entry is deferred, since recovery expects the files without it. */

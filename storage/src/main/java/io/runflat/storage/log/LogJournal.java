@@ -115,12 +115,14 @@ final class LogJournal {
     }
 
     void logSnapshotPiece(SnapshotPiece piece) {
-        submitMutation(
-                EntryHeader.Type.SNAPSHOT_PIECE,
-                Unpooled.buffer()
-                        .writeByte(piece.formatVersion())
-                        .writeBoolean(piece.isFirst())
-                        .writeBytes(piece.history()));
+        submitMutation(EntryHeader.Type.SNAPSHOT_PIECE, encodePiece(piece));
+    }
+
+    private static ByteBuf encodePiece(SnapshotPiece piece) {
+        return Unpooled.buffer()
+                .writeByte(piece.formatVersion())
+                .writeBoolean(piece.isFirst())
+                .writeBytes(piece.history());
     }
 
     void logSkip(LogPosition target, long absentBytes, long startOffset) {
@@ -148,10 +150,15 @@ final class LogJournal {
         journaledOffset = state.tail.getEndOffset();
     }
 
-    /** Logs the batches from the suspension to the start of {@code snapshot} as a skip. */
+    /**
+     * Logs the batches from the suspension to the start of {@code snapshot} as a skip. The WAL may be stalled, so the
+     * pieces wait off the heap, as pinned memory.
+     */
     void logDroppedBatches(LogSnapshot snapshot, long sizeBytes) {
         for (int pieceIndex = 0; pieceIndex < snapshot.getPieceCount(); pieceIndex++) {
-            logSnapshotPiece(snapshot.encodePiece(pieceIndex, FormatVersion.CURRENT));
+            ByteBuf payload =
+                    memory.copyPinnedBuffer(encodePiece(snapshot.encodePiece(pieceIndex, FormatVersion.CURRENT)));
+            submitEntry(new PinnedEntry(createHeader(EntryHeader.Type.SNAPSHOT_PIECE), payload));
         }
         journaledOffset = snapshot.start().offset();
         logSkip(snapshot.start(), sizeBytes, state.getStartOffset());
@@ -238,7 +245,23 @@ final class LogJournal {
         extensibleEntrySequence = submitter.submitEntry(entry);
     }
 
-    private final class PendingEntry extends WalEntry {
+    /** Owns a buffer of {@link ShardMemory#copyPinnedBuffer}. */
+    private final class PinnedEntry extends PendingEntry {
+        private final ByteBuf buffer;
+
+        PinnedEntry(EntryHeader header, ByteBuf buffer) {
+            super(header, buffer.nioBuffer(), 0, buffer.readableBytes(), null, null);
+            this.buffer = buffer;
+        }
+
+        @Override
+        protected void onDurable() {
+            memory.releasePinnedBuffer(buffer);
+            super.onDurable();
+        }
+    }
+
+    private class PendingEntry extends WalEntry {
         private final @Nullable TailChunk chunk;
         private final long version = state.version;
         private int endEpoch = state.epochs.getEndEpoch();

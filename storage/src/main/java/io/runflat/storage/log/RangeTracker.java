@@ -25,8 +25,8 @@ import io.runflat.storage.wal.EntryHeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,7 @@ final class RangeTracker implements LogRanges {
     private final PartialExtentSizes extentSizes;
 
     /** The first absent offset before each replacement or deletion that is not yet durable, in WAL order. */
-    private final Queue<Long> undurableAbsentOffsets = new ArrayDeque<>(0);
+    private final Deque<Long> undurableAbsentOffsets = new ArrayDeque<>(0);
 
     private long requiredCleanOffset;
     private @Nullable RangeAuditor auditor;
@@ -291,7 +291,12 @@ final class RangeTracker implements LogRanges {
     private void removeAbsentRange(Runnable mutation) {
         retainAbsentOffset();
         mutation.run();
-        log.submitBarrier(this::releaseAbsentOffset);
+        if (log.bypass.cancelDeferredAction(this)) {
+            // The last two changes become durable together.
+            undurableAbsentOffsets.add(
+                    Math.min(undurableAbsentOffsets.removeLast(), undurableAbsentOffsets.removeLast()));
+        }
+        log.submitBarrier(this, this::releaseAbsentOffset);
     }
 
     private void retainAbsentOffset() {

@@ -42,7 +42,8 @@ final class RemoteRangeTracker implements RemoteRanges {
     private @Nullable RemoteHead durableHead;
 
     private int durableGeneration;
-    private int pendingBarrierCount;
+    private long submittedBarrierNumber;
+    private long completedBarrierNumber;
     /** The highest batch boundary that has expired in {@link #expiryGeneration}. */
     private long expiredOffset;
 
@@ -74,6 +75,7 @@ final class RemoteRangeTracker implements RemoteRanges {
             log.recordRemovalOfDamage();
             List<Segment> removed = state.adoptRemoteHead(head);
             log.bypass.runAfterUpdate(
+                    EntryHeader.Type.REMOTE_HEAD,
                     () -> log.journal.logMutation(EntryHeader.Type.REMOTE_HEAD, head.writeTo(Unpooled.buffer())));
             log.deleteSegmentsWhenDurable(removed);
         });
@@ -108,9 +110,9 @@ final class RemoteRangeTracker implements RemoteRanges {
 
     private void awaitDurability(RemoteHead head) {
         int generation = state.getGeneration();
-        pendingBarrierCount++;
-        log.submitBarrier(() -> {
-            pendingBarrierCount--;
+        long barrierNumber = ++submittedBarrierNumber;
+        log.submitBarrier(this, () -> {
+            completedBarrierNumber = barrierNumber;
             durableHead = head;
             durableGeneration = generation;
         });
@@ -189,7 +191,7 @@ final class RemoteRangeTracker implements RemoteRanges {
             log.raiseFirstBatchOffset(expiredOffset);
         }
         if (durableHead == null || durableGeneration != state.getGeneration()) {
-            if (pendingBarrierCount == 0) {
+            if (completedBarrierNumber == submittedBarrierNumber) {
                 awaitDurability(head);
             }
         } else if (isEvictionEnabled) {

@@ -259,10 +259,10 @@ final class WalBackedLog implements PartitionLog {
     }
 
     @Override
-    public void advanceStartOffset(long offset, Runnable onDurable) {
+    public void advanceStartOffset(long offset, Object requester, Runnable onDurable) {
         bypass.requestJournalUpdate();
         ranges.raiseStartOffset(offset);
-        core.submitBarrier(onDurable);
+        core.submitBarrier(requester, onDurable);
     }
 
     @Override

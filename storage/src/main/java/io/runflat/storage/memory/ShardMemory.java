@@ -91,6 +91,20 @@ public final class ShardMemory {
         }
     }
 
+    /** Like {@link #copyBuffer}, but the copy counts as pinned until {@link #releasePinnedBuffer}. */
+    public ByteBuf copyPinnedBuffer(ByteBuf source) {
+        ByteBuf copy = copyBuffer(source);
+        budget.addPinnedBytes(copy.capacity());
+        evictExcess();
+        return copy;
+    }
+
+    public void releasePinnedBuffer(ByteBuf copy) {
+        if (copiedBuffers.remove(copy)) {
+            budget.releasePinnedBuffer(copy);
+        }
+    }
+
     public void evictExcess() {
         for (TailChunk oldest = cachedChunks.findFirst();
                 oldest != null && cachedBytes > budget.getTailCacheBytesPerShard();
