@@ -31,8 +31,6 @@ Developers and testers, who are models, saw or suspected these. None has a confi
 All testers were models. Each of these was seen without a case that repeats it.
 
 - A broker reported and repaired three corrupt ranges during a sort, after power losses but without injected corruption. Six further runs did not repeat it. Suspects are `CopyFileWriter`, `SegmentScanner`'s `keptBytes` and the harness.
-- With `fetch.max.bytes` near 1 MiB, one stalled object delayed other evicted partitions until its timeouts, in 2 of 3 runs and never on 0.4.0. `ColdReadAdmission.canStartRead` counts an overdue read against the whole store.
-- One object that returns 404 or 503 delayed live records once by 2 to 4 s, in 6 of 10 runs on a busy machine and 0 of 5 on 0.4.0.
 - `ConsumerProtocolIT` had 49 duplicates once, and its cooperative members now commit at a revocation. That explanation was not reproduced, so the broker is not cleared.
 - A librdkafka transactional producer got a fatal `OUT_OF_ORDER_SEQUENCE_NUMBER` once, with an ID expiry of 1 s.
 - By reading: the release of a quarantine does not notice the later loss of a verified peer, and a pass may rewrite a segment that exceeds the free space of a directory that is not yet full.

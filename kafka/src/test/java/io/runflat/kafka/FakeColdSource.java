@@ -18,6 +18,7 @@ final class FakeColdSource {
     long latencyMs = 20;
     long retentionMs = 500;
     boolean isStalled;
+    final Set<FakePartition> stalledPartitions = new HashSet<>();
     int loadCount;
     final List<PendingRead> admittedReads = new ArrayList<>();
 
@@ -40,7 +41,7 @@ final class FakeColdSource {
 
     private ReadWaiters startLoad(Key key, EventLoop loop) {
         loadCount++;
-        if (!isStalled) {
+        if (!isStalled && !stalledPartitions.contains(key.partition())) {
             loop.scheduleMs(latencyMs, () -> {
                 cachedKeys.add(key);
                 loop.scheduleMs(retentionMs, () -> cachedKeys.remove(key));

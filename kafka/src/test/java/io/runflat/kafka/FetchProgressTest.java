@@ -87,6 +87,55 @@ class FetchProgressTest {
         assertThat(totalDelayMs).isLessThan(2_000);
     }
 
+    /** One read takes the whole response. */
+    @ParameterizedTest
+    @ValueSource(longs = {5, 3_000})
+    void stalledReadsDoNotBlockOtherPartitionsOfTheirSource(long pollIntervalMs) {
+        addColdPartitions(source, 20, 2, 600_000);
+        IntStream.rangeClosed(1, 4).forEach(index -> source.stalledPartitions.add(broker.getPartition(topic, index)));
+
+        for (int count = 0; count < (pollIntervalMs == 5 ? 2_000 : 100); count++) {
+            fetchRecords();
+            broker.scheduler.runForMs(pollIntervalMs);
+        }
+
+        assertThat(Arrays.copyOfRange(offsets, 5, 21)).containsOnly(2);
+    }
+
+    @Test
+    void stalledSourceGetsABoundedNumberOfReads() {
+        addColdPartitions(source, 1_000, 1, 600_000);
+        source.isStalled = true;
+
+        for (int count = 0; count < 100; count++) {
+            fetchRecords();
+            broker.scheduler.runForMs(1_000);
+        }
+
+        assertThat(source.loadCount).isLessThanOrEqualTo(36);
+    }
+
+    @Test
+    void liveRecordEndsAQuickConsumersLongWait() {
+        addColdPartitions(source, 1, 1, 1_000);
+        source.latencyMs = 2_000;
+        fetchRecords();
+        broker.scheduler.runForMs(5_000);
+        fetchRecords();
+        assertThat(source.loadCount)
+                .as("the repeated read starts the long waits")
+                .isEqualTo(2);
+        client.callApi(createRequest().setMaxWaitMs(0), 18, FetchResponseData.class);
+        addColdPartitions(source, 1, 1, 1_000);
+        source.isStalled = true;
+        client.sendRequest(createRequest().setMaxWaitMs(500), 18);
+        assertThat(client.hasResponseWithin(100)).isFalse();
+
+        broker.getPartition(topic, 0).addBatch(createBatch(10));
+
+        assertThat(client.hasResponseWithin(5)).isTrue();
+    }
+
     @Test
     void quickConsumersLiveRecordsWaitForNoRead() {
         addColdPartitions(source, 3, 20, 100_000);

@@ -39,6 +39,7 @@ final class ColdReadAdmission implements ReadRequester {
     private boolean hasOtherReservations;
     private int reservedBytes;
     private long deadlineMs = NO_DEADLINE;
+    private long repeatedReadDeadlineMs = NO_DEADLINE;
     private boolean hasWaitingRead;
 
     // The state of one call to the replica.
@@ -64,6 +65,7 @@ final class ColdReadAdmission implements ReadRequester {
         hasOtherReservations = hasReservationsOnOtherShards;
         reservedBytes = 0;
         deadlineMs = NO_DEADLINE;
+        repeatedReadDeadlineMs = NO_DEADLINE;
         hasWaitingRead = false;
     }
 
@@ -97,7 +99,7 @@ final class ColdReadAdmission implements ReadRequester {
         }
         int costBytes = Math.max(Math.max(sizeBytes, maxBatchBytes), MIN_COST_BYTES);
         read = canStartRead(target, source, costBytes, maxBatchBytes)
-                ? reads.tryAddRead(partitionId, source, isScan, offset, costBytes, clock.getMonotonicMs())
+                ? reads.tryAddRead(partitionId, source, isScan, offset, costBytes, clock.getMonotonicMs(), waitMs)
                 : null;
         if (read != null) {
             hasRepeatedRead |= read.handle().isRepeated();
@@ -117,7 +119,7 @@ final class ColdReadAdmission implements ReadRequester {
                 || target.getRemainingBytes() < Math.min(target.getRecordBytes(), FURTHER_READ_BYTES)) {
             return false;
         }
-        long waitingBytes = reads.sumWaitingBytes(source);
+        long waitingBytes = reads.sumWaitingBytes(source, clock.getMonotonicMs());
         boolean fitsLimits = maxBatchBytes <= target.getRemainingBytes()
                 && costBytes <= freeBytes - Math.max(waitingBytes, reservedBytes);
         return fitsLimits || (waitingBytes == 0 && (isFirstInResponse || mayExceedLimits(target)));
@@ -135,6 +137,9 @@ final class ColdReadAdmission implements ReadRequester {
             isWaiting |= read.handle().isWaiting();
             if (read.handle().isWaiting() && endMs > clock.getMonotonicMs()) {
                 deadlineMs = Math.max(deadlineMs, endMs);
+                if (read.handle().isRepeated()) {
+                    repeatedReadDeadlineMs = Math.max(repeatedReadDeadlineMs, endMs);
+                }
                 awaitedBytes = Math.max(awaitedBytes, read.costBytes());
             }
         }
@@ -182,6 +187,11 @@ final class ColdReadAdmission implements ReadRequester {
     /** Returns until when the request waits for its reads, or {@link #NO_DEADLINE}. */
     long getDeadlineMs() {
         return deadlineMs;
+    }
+
+    /** Like {@link #getDeadlineMs}, for only the reads whose earlier result was evicted. */
+    long getRepeatedReadDeadlineMs() {
+        return repeatedReadDeadlineMs;
     }
 
     boolean hasWaitingRead() {

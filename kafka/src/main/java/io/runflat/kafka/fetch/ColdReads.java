@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +22,23 @@ final class ColdReads {
     private static final int MAX_READ_COUNT = 256;
     private static final int LOW_MEMORY_READ_COUNT = 16;
 
+    /** So many overdue reads of a source take no share of a response. Without a limit, a slow source's would grow. */
+    private static final int MAX_EXEMPT_READ_COUNT = 8;
+
     /**
      * @param isScan whether it serves the scan of a summary of aborted transactions
      * @param costBytes how much of a response its result may take
+     * @param startTimeMs from when a request counts its wait, which may be the start of an earlier read
+     * @param overdueTimeMs from when this read itself may be stalled
      */
-    record Read(Object source, boolean isScan, long offset, int costBytes, long startTimeMs, PendingRead handle) {}
+    record Read(
+            Object source,
+            boolean isScan,
+            long offset,
+            int costBytes,
+            long startTimeMs,
+            long overdueTimeMs,
+            PendingRead handle) {}
 
     private final ClientMemoryBudget memory;
 
@@ -54,19 +65,41 @@ final class ColdReads {
         return null;
     }
 
-    long sumWaitingBytes(Object source) {
-        return streamWaitingReads(source).mapToLong(Read::costBytes).sum();
+    /** Omits the first overdue reads, so that a few stalled objects do not block the rest of their store. */
+    long sumWaitingBytes(Object source, long nowMs) {
+        long sumBytes = 0;
+        int exemptCount = 0;
+        for (Read read : listWaitingReads(source)) {
+            if (nowMs >= read.overdueTimeMs() && exemptCount < MAX_EXEMPT_READ_COUNT) {
+                exemptCount++;
+            } else {
+                sumBytes += read.costBytes();
+            }
+        }
+        return sumBytes;
     }
 
-    private Stream<Read> streamWaitingReads(Object source) {
+    private List<Read> listWaitingReads(Object source) {
         return readsByPartition.values().stream()
                 .flatMap(List::stream)
-                .filter(read -> read.source().equals(source) && read.handle().isWaiting());
+                .filter(read -> read.source().equals(source) && read.handle().isWaiting())
+                .toList();
     }
 
-    /** Replaces the partition's previous read of {@code source}. Returns null if too many reads are waiting. */
+    /**
+     * Replaces the partition's previous read of {@code source}. Returns null if too many reads are waiting.
+     *
+     * @param waitMs how long the request waits for a read that is not repeated
+     */
     @Nullable
-    Read tryAddRead(PartitionId partitionId, Object source, boolean isScan, long offset, int costBytes, long nowMs) {
+    Read tryAddRead(
+            PartitionId partitionId,
+            Object source,
+            boolean isScan,
+            long offset,
+            int costBytes,
+            long nowMs,
+            long waitMs) {
         Read previous = findRead(partitionId, source, isScan);
         if (previous == null && !tryReserveEntry()) {
             return null;
@@ -77,8 +110,10 @@ final class ColdReads {
             previous.handle().endWait(PendingRead.State.CANCELED);
         }
         // Behind an overdue read of its source, a new one is overdue too.
-        long oldestStartMs =
-                streamWaitingReads(source).mapToLong(Read::startTimeMs).min().orElse(nowMs);
+        long oldestStartMs = listWaitingReads(source).stream()
+                .mapToLong(Read::startTimeMs)
+                .min()
+                .orElse(nowMs);
         long startTimeMs = nowMs - oldestStartMs >= ReadWaitPolicy.SHORT_WAIT_MS ? oldestStartMs : nowMs;
         boolean isRepeated = false;
         if (previous != null) {
@@ -94,7 +129,9 @@ final class ColdReads {
                 isRepeated = true;
             }
         }
-        reads.add(new Read(source, isScan, offset, costBytes, startTimeMs, new PendingRead(isRepeated)));
+        long overdueTimeMs =
+                nowMs + (isRepeated ? ReadWaitPolicy.LONG_WAIT_MS : Math.max(waitMs, ReadWaitPolicy.SHORT_WAIT_MS));
+        reads.add(new Read(source, isScan, offset, costBytes, startTimeMs, overdueTimeMs, new PendingRead(isRepeated)));
         return reads.getLast();
     }
 

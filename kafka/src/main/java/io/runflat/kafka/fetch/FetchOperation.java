@@ -63,6 +63,7 @@ final class FetchOperation {
     private final Clock clock;
     private final long arrivalMs;
     private final long readWaitMs;
+    private final boolean isClientSlow;
 
     /** By shard index. Null for a shard that this request has not needed. */
     private final @Nullable ShardFetch[] shardFetches;
@@ -81,6 +82,7 @@ final class FetchOperation {
     private boolean failed;
     private boolean limited;
     private boolean diskReadPending;
+    private boolean hasLiveRecords;
     private boolean hasUnverifiedResult;
     private boolean hasActiveUnconfirmedResult;
 
@@ -121,6 +123,7 @@ final class FetchOperation {
         this.verifier = new ResultVerifier(session.getRackRouter().getClientRack(), clock.getMonotonicNanos());
         this.arrivalMs = clock.getMonotonicMs();
         this.readWaitMs = session.getWaitPolicy().selectWaitMs(arrivalMs);
+        this.isClientSlow = session.getWaitPolicy().isClientSlow(arrivalMs);
         this.shardFetches = new ShardFetch[readers.size()];
         this.targetIndexes = new int[readers.size()];
         this.maxBytes = isThrottled ? 0 : Math.clamp(data.maxBytes(), 0, MAX_RESPONSE_BYTES);
@@ -271,6 +274,8 @@ final class FetchOperation {
         readDeadlineMs = ColdReadAdmission.NO_DEADLINE;
         hasWaitingRead = false;
         hasDeferredRead = false;
+        hasLiveRecords = false;
+        long repeatedReadDeadlineMs = ColdReadAdmission.NO_DEADLINE;
         for (ShardFetch shardFetch : shardFetches) {
             if (shardFetch != null) {
                 sizeBytes += shardFetch.getBuffer().getSizeBytes();
@@ -284,7 +289,12 @@ final class FetchOperation {
                 readDeadlineMs = Math.max(readDeadlineMs, admission.getDeadlineMs());
                 hasWaitingRead |= admission.hasWaitingRead();
                 hasDeferredRead |= admission.hasDeferredRead();
+                hasLiveRecords |= shardFetch.hasLiveRecords();
+                repeatedReadDeadlineMs = Math.max(repeatedReadDeadlineMs, admission.getRepeatedReadDeadlineMs());
             }
+        }
+        if (hasLiveRecords && !isClientSlow) {
+            readDeadlineMs = repeatedReadDeadlineMs;
         }
     }
 
@@ -372,14 +382,12 @@ final class FetchOperation {
     private void sendResponse() {
         session.recordResponse(limited || hasDeferredRead);
         connection.getFlowOwner().setBacklog(limited || (hasDeferredRead && sizeBytes >= MIN_BACKLOG_BYTES));
-        boolean hasLiveRecords = false;
         boolean hasRepeatedRead = false;
         List<RecordBuffer> buffers = new ArrayList<>(2);
         for (ShardFetch shardFetch : shardFetches) {
             if (shardFetch != null) {
                 session.getVisitedPartitions().addAll(shardFetch.getResults());
                 buffers.add(shardFetch.getBuffer());
-                hasLiveRecords |= shardFetch.hasLiveRecords();
                 hasRepeatedRead |= shardFetch.getAdmission().hasRepeatedRead();
             }
         }

@@ -21,8 +21,13 @@ final class ReadWaitPolicy {
     private boolean hadLiveRecords;
     private int remainingLongWaitCount;
 
+    /** Returns whether a request that arrives at {@code nowMs} may delay its live records for a first read. */
+    boolean isClientSlow(long nowMs) {
+        return !hasResponded || nowMs - responseTimeMs >= SLOW_RETURN_MS;
+    }
+
     long selectWaitMs(long nowMs) {
-        boolean isSlow = !hasResponded || nowMs - responseTimeMs >= SLOW_RETURN_MS;
+        boolean isSlow = isClientSlow(nowMs);
         if (remainingLongWaitCount > 0 && (isSlow || !hadLiveRecords)) {
             return LONG_WAIT_MS;
         }
