@@ -329,6 +329,23 @@ inline elect_self() {
     raise_log_start(deleted)
 }
 
+/* Without an earlier fork, all objects have one history. A log that differs from it has an uncommitted suffix. */
+inline import_uploads() {
+#ifndef NO_UPLOAD_IMPORT
+    FOR_EACH_OBJECT(j) {
+        if
+        :: HAS(stored_objects, j) && !CONTAINS(disk[self].log, objects[j].history) ->
+            disk[self].log = objects[j].history;
+            disk[self].held = disk[self].held & disk[self].log;
+            adopt_head(j, objects[j].history);
+            sync_head()
+        :: else
+        fi
+    }
+#endif
+    skip
+}
+
 inline join_leader(source) {
     sync_head(); /* The WAL orders the head before the truncation. */
     records = disk[self].log & disk[source].log;
@@ -444,6 +461,20 @@ end:
         forced_epoch = epoch;
         acknowledged = acknowledged & disk[self].log;
         current_commits = acknowledged /* No other replica is intact until it has rejoined the ISR. */
+    }
+#endif
+#ifdef UPLOAD_IMPORT
+    /* A forced election whose winner has listed the store. The import precedes its epoch marker. */
+    :: d_step {
+        CAN_LEAD && forced_epoch == 0 ->
+        import_uploads();
+        elect_self();
+        forced_epoch = epoch;
+        FOR_EACH_OBJECT(i) {
+            assert(!HAS(stored_objects, i) || CONTAINS(disk[self].log, objects[i].history & acknowledged))
+        }
+        acknowledged = acknowledged & disk[self].log;
+        current_commits = acknowledged
     }
 #endif
 #ifdef RECREATION

@@ -1,11 +1,12 @@
-# A forced election of an empty replica makes uploaded records unreadable
+# A forced election of an empty replica made uploaded records unreadable
 
-**Open.** A tester (a model) replaced all disks of a tiered partition, and ran the forced election that `cluster status` prints. The 1,000 uploaded records were intact, but a restore copied none and exited with 0.
+A tester (a model) replaced all disks of a tiered partition, and ran the forced election that `cluster status` prints. The 1,000 uploaded records were intact, but a restore copied none and exited with 0.
 
-**Cause.** The election compares only local logs, and forks at offset 0. The objects then belong to a discarded history.
+**Cause.** The election compared only local logs, and forked at offset 0. The objects then belonged to a discarded history. A lagging or old winner lost its missing uploads in the same way.
 
-**Done so far.** The preview says to restore first, and a restore lists those objects and exits with 3.
+**Fix.** The fork follows the uploads, and the winner [imports](../decisions/upload-import.md) them before it leads.
 
-**Not built.** The winner should adopt the newest head in the store before it forks. That makes an election wait for the store, and needs `spec/tiering.pml` to cover it.
+**Cost.** The winner reads every uploaded batch that it lacks. A forced election waits for a listing, and needs `--broker` while the store is unreachable.
 
-**Tests.** `PartitionCopyTest.listsTheUploadsFromBeforeAForcedElectionOfAnEmptyReplica`. `restoresTheUploadsFromBeforeAForcedElectionOfAnEmptyReplica` is expected to fail.
+**Tests.** `UploadImportTest`, `TieredForcedElectionTest`. `PartitionCopyTest.restoresTheUploadsFromBeforeAForcedElectionOfAnEmptyReplica` now has the fork that the controller writes.
+A fork at offset 0 remains possible with `--broker`, and a restore then lists the discarded objects.

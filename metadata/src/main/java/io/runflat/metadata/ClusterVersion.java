@@ -92,5 +92,8 @@ public final class ClusterVersion {
     /** Forced elections and recreations of topics record {@link MetadataRecord.ProducerIdBounds}. */
     public static final int PRODUCER_ID_BOUNDS = 5;
 
+    /** The winner of a forced election continues a tiered log with its uploaded records. */
+    public static final int UPLOAD_IMPORT = 5;
+
     private ClusterVersion() {}
 }

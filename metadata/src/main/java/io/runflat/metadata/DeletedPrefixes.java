@@ -59,6 +59,17 @@ public record DeletedPrefixes(List<LogPosition> positions, List<Fork> forks) {
         return findEndOffset(createLastEpochLookup(end));
     }
 
+    /** Returns the last log's highest possible epoch up to {@code epoch}, with the end of that epoch's branch. */
+    public LogPosition findEpochEndInLastHistory(int epoch) {
+        LogPosition end = new LogPosition(Integer.MAX_VALUE, Long.MAX_VALUE);
+        for (Fork fork : forks.reversed()) {
+            if (epoch < fork.leaderEpoch && fork.leaderEpoch <= end.epoch()) {
+                end = new LogPosition(fork.base.epoch(), Math.min(end.offset(), fork.base.offset()));
+            }
+        }
+        return new LogPosition(Math.min(epoch, end.epoch()), end.offset());
+    }
+
     private boolean includesPrefix(LogPosition outer, LogPosition inner) {
         return findCommonEndOffset(outer, createLastEpochLookup(inner)) == inner.offset();
     }

@@ -1,8 +1,10 @@
 package io.runflat.storage;
 
 import io.runflat.common.BatchSink;
+import io.runflat.common.LogPosition;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +71,18 @@ public interface RemoteLog {
      * receives whether every request has succeeded.
      */
     void sweepObjects(Function<ObjectKey, Verdict> rule, Consumer<Boolean> callback);
+
+    /**
+     * Lists the partition's objects, and passes on the longest log of one history, or null unless that ends above
+     * {@code offset}. It omits the objects whose footers are damaged.
+     *
+     * @param findEpochEnd returns the history's highest possible epoch up to the given one, with a bound of its end
+     */
+    void findUploadedLog(
+            long offset,
+            IntFunction<LogPosition> findEpochEnd,
+            Consumer<@Nullable UploadedLog> onResult,
+            Runnable onFailure);
 
     /** Logs and counts that no listed object has {@code offset}. */
     void reportMissingObject(long offset);

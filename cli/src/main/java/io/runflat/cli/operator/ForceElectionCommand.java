@@ -13,12 +13,14 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -38,6 +40,9 @@ import picocli.CommandLine.Option;
             "4:A selected partition is still offline"
         })
 final class ForceElectionCommand extends OperatorCommand {
+    private static final Duration LISTING_POLL_INTERVAL = Duration.ofMillis(250);
+    private static final int MAX_LISTING_POLL_COUNT = 40;
+
     @Mixin
     ConnectionOptions connection;
 
@@ -110,7 +115,7 @@ final class ForceElectionCommand extends OperatorCommand {
     record Result(boolean applied, List<Election> elections) {}
 
     @Override
-    int runCommand() throws IOException {
+    int runCommand() throws IOException, InterruptedException {
         try (ClusterConnection cluster = connection.openConnection()) {
             ClusterImage image = cluster.readState().image();
             if (brokerId.isPresent()) {
@@ -121,17 +126,9 @@ final class ForceElectionCommand extends OperatorCommand {
                 }
             }
             List<NamedPartition> partitions = selectOfflinePartitions(image);
+            waitForListings(cluster, partitions);
             List<Election> preview = sendElections(cluster, partitions, true);
-            partitions.stream()
-                    .map(NamedPartition::topic)
-                    .distinct()
-                    .filter(name -> Objects.requireNonNull(image.topicsByName().get(name))
-                            .config()
-                            .isTiered())
-                    .forEach(name ->
-                            printProgress("Topic " + name + " is tiered. An election also discards the uploaded records"
-                                    + " beyond the elected log. To keep them, first run: runflat remote restore --topic "
-                                    + name));
+            warnOfDiscardedUploads(image, partitions);
             if (isDryRun || preview.stream().noneMatch(ForceElectionCommand::hasLeader)) {
                 printElections(new Result(false, preview));
                 return isDryRun || preview.isEmpty() ? ExitCode.OK : INCOMPLETE_EXIT_CODE;
@@ -157,6 +154,43 @@ final class ForceElectionCommand extends OperatorCommand {
         }
     }
 
+    /** The replicas of a tiered partition list its uploaded records once its election has lasted a second. */
+    private static void waitForListings(ClusterConnection cluster, List<NamedPartition> partitions)
+            throws InterruptedException {
+        for (int pollCount = 0; pollCount < MAX_LISTING_POLL_COUNT; pollCount++) {
+            if (requestElections(cluster, partitions, null, true).stream()
+                    .noneMatch(result -> result.outcome().error() == ControllerError.BROKER_NOT_AVAILABLE)) {
+                return;
+            }
+            Thread.sleep(LISTING_POLL_INTERVAL);
+        }
+    }
+
+    private void warnOfDiscardedUploads(ClusterImage image, List<NamedPartition> partitions) {
+        partitions.stream()
+                .filter(partition -> image.clusterVersion() < ClusterVersion.UPLOAD_IMPORT
+                        || partition.info().isSearchingLogs())
+                .map(NamedPartition::topic)
+                .distinct()
+                .filter(name -> Objects.requireNonNull(image.topicsByName().get(name))
+                        .config()
+                        .isTiered())
+                .forEach(name ->
+                        printProgress("Topic " + name + " is tiered. An election also discards the uploaded records"
+                                + " beyond the elected log. To keep them, first run: runflat remote restore --topic "
+                                + name));
+    }
+
+    private static List<ElectLeadersRequest.Result> requestElections(
+            ClusterConnection cluster, List<NamedPartition> partitions, @Nullable Integer winnerId, boolean dryRun) {
+        List<ElectLeadersRequest.Target> targets = partitions.stream()
+                .map(partition -> new ElectLeadersRequest.Target(
+                        partition.id(), partition.info().leaderEpoch(), winnerId))
+                .toList();
+        return cluster.sendRequest(new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, targets, dryRun))
+                .results();
+    }
+
     private static boolean hasLeader(Election election) {
         return election.leader() != PartitionInfo.NO_BROKER;
     }
@@ -178,13 +212,7 @@ final class ForceElectionCommand extends OperatorCommand {
     }
 
     private List<Election> sendElections(ClusterConnection cluster, List<NamedPartition> partitions, boolean dryRun) {
-        List<ElectLeadersRequest.Target> targets = partitions.stream()
-                .map(partition -> new ElectLeadersRequest.Target(
-                        partition.id(), partition.info().leaderEpoch(), brokerId.orElse(null)))
-                .toList();
-        List<ElectLeadersRequest.Result> results = cluster.sendRequest(
-                        new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, targets, dryRun))
-                .results();
+        List<ElectLeadersRequest.Result> results = requestElections(cluster, partitions, brokerId.orElse(null), dryRun);
         List<Election> elections = new ArrayList<>();
         for (int index = 0; index < partitions.size(); index++) {
             ElectLeadersRequest.Result result = results.get(index);

@@ -29,10 +29,7 @@ final class ReplyCodec implements ComponentCodec<Reply> {
         CommonComponents.writePartitionId(reply.partitionId(), output);
         output.writeNumber(reply.leaderEpoch());
         CommonComponents.writeDirectoryId(reply.directoryId(), output);
-        int lengthIndex = output.beginRecord();
-        output.writeNumber(reply.position().epoch());
-        output.writeNumber(reply.position().offset());
-        output.endRecord(lengthIndex);
+        writePosition(reply.position(), output);
         writeNullable(reply.logStartOffset(), output);
         writeNullable(reply.incomplete(), output);
         List<OffsetRange> missingRanges = reply.missingRanges();
@@ -48,6 +45,11 @@ final class ReplyCodec implements ComponentCodec<Reply> {
             writeList(markers, MARKERS::writeValue, output);
         }
         writeNullable(reply.wasInIsr(), output);
+        LogPosition uploadedEnd = reply.uploadedEnd();
+        output.writeBoolean(uploadedEnd != null);
+        if (uploadedEnd != null) {
+            writePosition(uploadedEnd, output);
+        }
     }
 
     @Override
@@ -63,7 +65,15 @@ final class ReplyCodec implements ComponentCodec<Reply> {
                 /* discardedFrame= */ input.readPresence() ? input.readBoolean() : null,
                 /* waitedMs= */ input.readPresence() ? input.readLong() : null,
                 /* markers= */ input.readPresence() ? readList(MARKERS::readValue, input) : null,
-                /* wasInIsr= */ input.readPresence() ? input.readBoolean() : null);
+                /* wasInIsr= */ input.readPresence() ? input.readBoolean() : null,
+                /* uploadedEnd= */ input.readPresence() ? readPosition(input) : null);
+    }
+
+    private static void writePosition(LogPosition position, Encoder output) {
+        int lengthIndex = output.beginRecord();
+        output.writeNumber(position.epoch());
+        output.writeNumber(position.offset());
+        output.endRecord(lengthIndex);
     }
 
     private static LogPosition readPosition(Decoder input) {

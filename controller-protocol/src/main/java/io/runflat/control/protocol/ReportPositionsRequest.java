@@ -46,6 +46,8 @@ public record ReportPositionsRequest(
      *     search or a forced election
      * @param wasInIsr whether this process has had the replica open while it was an ISR member; null from a broker
      *     before version 4
+     * @param uploadedEnd where the log of a tiered topic would end after an import of the uploaded records that
+     *     continue it; null until the broker has listed them, and before cluster version 5
      */
     @EncodedBy(ReplyCodec.class)
     public record Reply(
@@ -59,7 +61,8 @@ public record ReportPositionsRequest(
             @Nullable Boolean discardedFrame,
             @Nullable Long waitedMs,
             @Nullable List<EpochMarker> markers,
-            @Nullable Boolean wasInIsr) {
+            @Nullable Boolean wasInIsr,
+            @Nullable LogPosition uploadedEnd) {
         public Reply(
                 PartitionId partitionId,
                 int leaderEpoch,
@@ -67,6 +70,34 @@ public record ReportPositionsRequest(
                 LogPosition position,
                 @Nullable Long logStartOffset) {
             this(partitionId, leaderEpoch, directoryId, position, logStartOffset, null, null, null, null, null, null);
+        }
+
+        /** For a topic that is not tiered. */
+        public Reply(
+                PartitionId partitionId,
+                int leaderEpoch,
+                DirectoryId directoryId,
+                LogPosition position,
+                @Nullable Long logStartOffset,
+                @Nullable Boolean incomplete,
+                @Nullable List<OffsetRange> missingRanges,
+                @Nullable Boolean discardedFrame,
+                @Nullable Long waitedMs,
+                @Nullable List<EpochMarker> markers,
+                @Nullable Boolean wasInIsr) {
+            this(
+                    partitionId,
+                    leaderEpoch,
+                    directoryId,
+                    position,
+                    logStartOffset,
+                    incomplete,
+                    missingRanges,
+                    discardedFrame,
+                    waitedMs,
+                    markers,
+                    wasInIsr,
+                    null);
         }
     }
 

@@ -38,6 +38,24 @@ record Candidate(
             .thenComparing(Candidate::complete)
             .thenComparing(Candidate::condition, Comparator.reverseOrder());
 
+    /** Returns this log after an import of the uploaded records up to {@code end}, whose markers are unknown. */
+    Candidate extendTo(LogPosition end) {
+        return end.equals(position)
+                ? this
+                : new Candidate(
+                        brokerId,
+                        directoryId,
+                        end,
+                        logStartOffset,
+                        complete,
+                        intact,
+                        condition,
+                        missingRanges,
+                        waitedMs,
+                        List.of(),
+                        precedesLogSearch);
+    }
+
     /** Returns whether {@code other} has every record of this log, apart from deletions. */
     boolean isPrefixOf(Candidate other) {
         return brokerId == other.brokerId || findCommonEndOffset(other) == position.offset();

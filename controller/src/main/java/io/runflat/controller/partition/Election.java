@@ -36,7 +36,8 @@ final class Election {
             @Nullable List<OffsetRange> missingRanges,
             long waitedMs,
             List<EpochMarker> markers,
-            boolean wasInIsr) {
+            boolean wasInIsr,
+            @Nullable LogPosition uploadedEnd) {
         DirectoryId getDirectoryId() {
             return new DirectoryId(directoryId);
         }
@@ -93,7 +94,8 @@ final class Election {
                         reply.missingRanges(),
                         Objects.requireNonNullElse(reply.waitedMs(), 0L),
                         Objects.requireNonNullElse(reply.markers(), List.of()),
-                        Boolean.TRUE.equals(reply.wasInIsr())));
+                        Boolean.TRUE.equals(reply.wasInIsr()),
+                        reply.uploadedEnd()));
         if (Boolean.TRUE.equals(reply.discardedFrame()) && !hasDiscardedFrame(brokerId)) {
             brokersWithDiscardedFrame.add(brokerId);
         }
@@ -106,6 +108,19 @@ final class Election {
     /** Requires a reply of {@code brokerId}. See {@link Reply#wasInIsr}. */
     boolean wasInIsr(int brokerId) {
         return Objects.requireNonNull(reports.get(brokerId)).wasInIsr();
+    }
+
+    /** Whether the winner of a forced election continues its log with the uploaded records. */
+    boolean importsUploads(PartitionInfo partition) {
+        return state.getClusterVersion() >= ClusterVersion.UPLOAD_IMPORT
+                && !partition.isSearchingLogs()
+                && state.getTopic(partitionId.topicId()).getConfig().isTiered();
+    }
+
+    /** Requires a reply of {@code brokerId}. See {@link Reply#uploadedEnd}. */
+    @Nullable
+    LogPosition findUploadedEnd(int brokerId) {
+        return Objects.requireNonNull(reports.get(brokerId)).uploadedEnd();
     }
 
     boolean hasDiscardedFrame(int brokerId) {

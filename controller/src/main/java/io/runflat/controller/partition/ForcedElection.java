@@ -9,6 +9,7 @@ import io.runflat.controller.validation.RejectionException;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.storage.OffsetRange;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -46,11 +47,12 @@ final class ForcedElection {
         } catch (RejectionException rejection) {
             return new ElectLeadersRequest.Result(rejection.getOutcome(), PartitionInfo.NO_BROKER, false, positions);
         }
-        String message = describeLoss(winner);
+        Candidate extendedWinner = extendWithUploads(winner);
+        String message = describeLoss(extendedWinner) + describeUploads(winner);
         if (!dryRun) {
             CodeProbes.recordHit("controller.forced_election");
             LOG.warn("Forced election of partition {}: {}", election.partitionId, message);
-            PartitionChange change = policy.createForcedChange(partition, candidates, winner);
+            PartitionChange change = policy.createForcedChange(partition, candidates, extendedWinner);
             election.adoptLogStart(change, candidates, winner);
             partitions.writeChange(election.partitionId, change);
         }
@@ -69,7 +71,45 @@ final class ForcedElection {
                             + divergentLogs.stream().map(Candidate::brokerId).toList()
                             + " diverge, and each may have acknowledged records; choose one with runflat partition force-election --broker ID");
         }
-        return policy.chooseWinner(partition, candidates);
+        List<Integer> pendingIds = candidates.stream()
+                .filter(this::isListingPending)
+                .map(Candidate::brokerId)
+                .toList();
+        if (!pendingIds.isEmpty()) {
+            throw new RejectionException(
+                    ControllerError.BROKER_NOT_AVAILABLE,
+                    "Brokers " + pendingIds
+                            + " have not yet listed the uploaded records. Repeat the request once the object store responds, or discard those records with runflat partition force-election --broker ID");
+        }
+        Candidate best = policy.chooseWinner(partition, candidates);
+        // No upload continues a log that an earlier forced election has discarded.
+        return candidates.stream()
+                .filter(candidate -> !extendWithUploads(candidate).equals(candidate)
+                        && extendWithUploads(candidate)
+                                        .position()
+                                        .compareTo(extendWithUploads(best).position())
+                                > 0)
+                .max(Comparator.comparing(this::extendWithUploads, Candidate.ORDER))
+                .orElse(best);
+    }
+
+    private boolean isListingPending(Candidate candidate) {
+        return election.importsUploads(partition) && election.findUploadedEnd(candidate.brokerId()) == null;
+    }
+
+    private Candidate extendWithUploads(Candidate candidate) {
+        return candidate.extendTo(
+                Objects.requireNonNullElse(election.findUploadedEnd(candidate.brokerId()), candidate.position()));
+    }
+
+    private String describeUploads(Candidate winner) {
+        if (isListingPending(winner)) {
+            return "; it has not listed the uploaded records, so those after its position are discarded";
+        }
+        return extendWithUploads(winner).equals(winner)
+                ? ""
+                : "; its own log ends at %s, and it leads once it has read the uploaded records after that"
+                        .formatted(winner.position());
     }
 
     private Candidate requireCandidate(int brokerId) {
@@ -98,7 +138,9 @@ final class ForcedElection {
                 "Broker %d has the %sposition %s; %d of %d required intact replicas answered; acknowledged records after that position may be lost"
                         .formatted(
                                 winner.brokerId(),
-                                winner.equals(Collections.max(candidates, Candidate.ORDER)) ? "highest " : "",
+                                Candidate.ORDER.compare(winner, Collections.max(candidates, Candidate.ORDER)) >= 0
+                                        ? "highest "
+                                        : "",
                                 winner.position(),
                                 policy.countIntactReplies(partition, candidates),
                                 policy.getRequiredIntactCount(partition)));

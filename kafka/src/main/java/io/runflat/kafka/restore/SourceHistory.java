@@ -41,15 +41,7 @@ record SourceHistory(TopicCatalog.Partition partition) {
         return partition.deletedPrefixes().findEndOffset(this::findEpochEnd);
     }
 
-    /** Returns the last log's highest possible epoch up to {@code epoch}, with the end of that epoch's branch. */
     private LogPosition findEpochEnd(int epoch) {
-        LogPosition end = new LogPosition(Integer.MAX_VALUE, Long.MAX_VALUE);
-        for (DeletedPrefixes.Fork fork : partition.deletedPrefixes().forks().reversed()) {
-            if (epoch < fork.leaderEpoch() && fork.leaderEpoch() <= end.epoch()) {
-                end = new LogPosition(
-                        fork.base().epoch(), Math.min(end.offset(), fork.base().offset()));
-            }
-        }
-        return new LogPosition(Math.min(epoch, end.epoch()), end.offset());
+        return partition.deletedPrefixes().findEpochEndInLastHistory(epoch);
     }
 }

@@ -42,7 +42,6 @@ import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A record's value is 1,000 times its leader epoch plus its offset. */
 class PartitionCopyTest {
@@ -294,13 +293,12 @@ class PartitionCopyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "forced-election-discards-uploaded-records", withExceptions = AssertionError.class)
     void restoresTheUploadsFromBeforeAForcedElectionOfAnEmptyReplica() throws IOException {
         bucket.uploadBatches(List.of(createBatch(0, 0, 4, NO_PRODUCER)), 0, 0);
-        deleted = deleted.withFork(3, new LogPosition(-1, 0));
+        // The fork of an empty winner follows the uploads: TieredForcedElectionTest.
+        deleted = deleted.withFork(3, new LogPosition(0, 4));
 
-        copyPartition(List.of());
-
+        assertThat(copyPartition(List.of()).getMissingRanges()).isEmpty();
         assertThat(values).isEqualTo(listRange(0, 4));
     }
 

@@ -11,6 +11,7 @@ import io.runflat.lifecycle.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.replication.remote.UploadedEndLookups;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.state.Ticker;
@@ -72,6 +73,7 @@ final class PositionReporter {
     private final Ticker.Task reportTask;
 
     private final Set<Replica> recoveringReplicas = new LinkedHashSet<>();
+    private final UploadedEndLookups uploadedEnds = new UploadedEndLookups();
     private final List<Replica> newVoters = new ArrayList<>();
 
     private Map<ElectionId, Long> startTimesMs = new HashMap<>();
@@ -223,6 +225,7 @@ final class PositionReporter {
     private Stream<ReplicaState> findRecoveringLogs(ClusterImage image) {
         recoveringReplicas.removeIf(
                 replica -> replica.isClosed() || !replica.getInfo().recovering());
+        uploadedEnds.retainReplicas(state -> recoveringReplicas.contains(replicas.get(state.getId())));
         return Stream.concat(
                         recoveringReplicas.stream().map(Replica::getState),
                         isSearching ? findUnusedLogs(image) : Stream.empty())
@@ -269,7 +272,8 @@ final class PositionReporter {
                 replica.getDirectory().hasDiscardedFrame(),
                 shard.getTimeMs() - startTimeMs,
                 needsComparison ? listLastEpochMarkers(replica.getLog()) : null,
-                replica.wasInIsr());
+                replica.wasInIsr(),
+                uploadedEnds.findUploadedEnd(replica, shard.getTimeMs() - startTimeMs));
     }
 
     private static List<EpochMarker> listLastEpochMarkers(PartitionLog log) {

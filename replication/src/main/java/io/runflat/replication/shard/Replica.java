@@ -28,6 +28,7 @@ import io.runflat.replication.load.TrafficCounter;
 import io.runflat.replication.remote.RemoteLookup;
 import io.runflat.replication.remote.TieredLeader;
 import io.runflat.replication.remote.TieredSegments;
+import io.runflat.replication.remote.UploadImport;
 import io.runflat.replication.repair.PeerReadCache;
 import io.runflat.replication.repair.RangeFetchScheduler;
 import io.runflat.replication.repair.RangeFetcher;
@@ -74,6 +75,8 @@ final class Replica implements Partition, PartitionLog.Listener {
     private @Nullable Leader leader;
     private @Nullable Follower follower;
     private @Nullable TieredLeader tieredLeader;
+    /** Precedes the {@link #leader} of the same epoch. */
+    private @Nullable UploadImport uploadImport;
     /** Present together with {@link #leader}. */
     private @Nullable TrafficCounter traffic;
 
@@ -251,14 +254,30 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     private void startRole() {
         int leaderId = state.getInfo().leader();
-        if (leaderId == state.getShard().getBrokerId()) {
-            leader = new Leader(state, proposals, senders);
-            traffic = new TrafficCounter(state.getShard().getLoop().getClock().getMonotonicMs());
-            getAdmission().onElected(leader);
-            startTieredLeader();
+        if (leaderId == state.getShard().getBrokerId() && UploadImport.isRequired(state)) {
+            uploadImport = new UploadImport(state, this::completeUploadImport);
+            uploadImport.startImport();
+        } else if (leaderId == state.getShard().getBrokerId()) {
+            startLeader();
         } else if (leaderId != PartitionInfo.NO_BROKER) {
             follower = new Follower(state, receivers, rangeFetcher::requestBackfill);
         }
+    }
+
+    private void completeUploadImport() {
+        uploadImport = null;
+        startLeader();
+        senders.onImageApplied();
+        rangeFetcher.requestBackfill();
+        decideWaitingBatches();
+        state.notifyListeners();
+    }
+
+    private void startLeader() {
+        leader = new Leader(state, proposals, senders);
+        traffic = new TrafficCounter(state.getShard().getLoop().getClock().getMonotonicMs());
+        getAdmission().onElected(leader);
+        startTieredLeader();
     }
 
     private void startTieredLeader() {
@@ -269,6 +288,10 @@ final class Replica implements Partition, PartitionLog.Listener {
     }
 
     private void stopRole() {
+        if (uploadImport != null) {
+            uploadImport.stopImport();
+            uploadImport = null;
+        }
         if (tieredLeader != null) {
             tieredLeader.stop();
             tieredLeader = null;

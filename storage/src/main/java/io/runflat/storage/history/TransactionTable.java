@@ -176,6 +176,32 @@ public final class TransactionTable implements TransactionHistory {
         reopened.forEach(this::reopenTransaction);
     }
 
+    /**
+     * Aborts the open transactions, whose control batches may be in {@code lost}, with one of its offsets each. This
+     * table has no uncommitted batch.
+     */
+    void abortOpenTransactions(OffsetRange lost) {
+        long offset = lost.startOffset();
+        for (TransactionalProducer open : listOpenTransactions()) {
+            if (offset < lost.endOffset()) {
+                long producerId = open.producerId();
+                applyChange(new Change(
+                        offset,
+                        new TransactionalProducer(
+                                producerId,
+                                open.epoch(),
+                                NO_OFFSET,
+                                open.controlEpoch(),
+                                open.controlNumber(),
+                                offset,
+                                open.controlTimeMs()),
+                        open,
+                        new AbortedTransaction(producerId, open.firstOffset(), offset)));
+                offset++;
+            }
+        }
+    }
+
     /** Removes index entries whose abort batches are below {@code offset}, up to which compaction has purged. */
     public void purgeAborts(long offset) {
         long endOffset = abortedIndex.removeEntriesBelow(offset);

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.BatchSink;
 import io.runflat.common.ClusterTime;
+import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.store.ObjectStoreException;
 import io.runflat.storage.BatchLookup;
@@ -19,9 +20,11 @@ import io.runflat.storage.RemoteHead;
 import io.runflat.storage.RemoteLog;
 import io.runflat.storage.RemoteUpload;
 import io.runflat.storage.TimestampQuery;
+import io.runflat.storage.UploadedLog;
 import io.runflat.storage.WriteTimes;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -185,6 +188,15 @@ final class ObjectLog implements RemoteLog {
                     return key == null ? Verdict.KEEP : rule.apply(key);
                 },
                 callback);
+    }
+
+    @Override
+    public void findUploadedLog(
+            long offset,
+            IntFunction<LogPosition> findEpochEnd,
+            Consumer<@Nullable UploadedLog> onResult,
+            Runnable onFailure) {
+        new LastUploadSearch(reader, offset, findEpochEnd, onResult, onFailure).startSearch();
     }
 
     @Override

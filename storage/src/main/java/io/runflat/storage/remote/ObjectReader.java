@@ -126,6 +126,15 @@ final class ObjectReader {
                 .toList();
     }
 
+    /** See {@link Footer#readHeader}. */
+    void loadHeader(ObjectKey key, Consumer<ManifestEntry> onLoaded, Consumer<ObjectStoreException> onFailure) {
+        storage.readMemory.reserveUnits(
+                Footer.HEADER_BYTES,
+                loop,
+                () -> readRange(
+                        key, 0, Footer.HEADER_BYTES, stored -> Footer.readHeader(key, stored), onLoaded, onFailure));
+    }
+
     void loadFooter(ManifestEntry entry, Consumer<Footer> onLoaded, Consumer<ObjectStoreException> onFailure) {
         Footer cached = storage.footers.findFooter(entry.key());
         if (cached != null) {

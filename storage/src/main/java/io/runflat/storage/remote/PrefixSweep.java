@@ -42,12 +42,24 @@ public final class PrefixSweep {
             String prefix,
             Function<String, RemoteLog.Verdict> rule,
             Consumer<Boolean> callback) {
+        startSweep(storage, loop, prefix, "", rule, callback);
+    }
+
+    /** Omits the keys up to {@code startAfterName}, which is without {@code prefix}. */
+    static void startSweep(
+            RemoteStorage storage,
+            EventLoop loop,
+            String prefix,
+            String startAfterName,
+            Function<String, RemoteLog.Verdict> rule,
+            Consumer<Boolean> callback) {
         PrefixSweep sweep = new PrefixSweep(storage, loop, prefix, rule, callback);
         storage.sweepSlots.reserveUnits(
                 1,
                 loop,
                 () -> sweep.continueAfter(
-                        storage.client.verifyIdentity(ObjectStore.Priority.BACKGROUND), _ -> sweep.listPage(prefix)));
+                        storage.client.verifyIdentity(ObjectStore.Priority.BACKGROUND),
+                        _ -> sweep.listPage(prefix + startAfterName)));
     }
 
     private void listPage(String startAfterKey) {
