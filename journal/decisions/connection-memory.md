@@ -33,7 +33,7 @@ The first design assumed that an admitted request completes soon. [Throttled](..
 
 ## The resulting bounds
 
-With defaults, *P* is 1/32 of the memory, from 32 to 256 MiB. These are counted, not measured.
+With the defaults of that time, *P* was 1/32 of the memory, from 32 to 256 MiB. These are counted, not measured. [One budget](memory-budget.md) has replaced them.
 
 | Use | Bound | With 1 GiB |
 |---|---|---|

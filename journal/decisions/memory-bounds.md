@@ -4,7 +4,7 @@
 
 Each release had a structure that no limit covered. This lists those of `kafka`, `replication` and `storage` by what bounds them.
 It comes from a search for collection fields, of which those that a client controls were read. It is no proof, and nothing here was measured.
-[Connection memory](connection-memory.md) adds up the pools.
+[The memory budget](memory-budget.md) adds up the pools.
 
 ## Charged to a pool or a quota
 
@@ -48,6 +48,5 @@ It comes from a search for collection fields, of which those that a client contr
 ## Still without a bound of their own
 
 - Aborted transactions that cross the start of a summary, with many concurrent producers in one partition.
-- A WAL bypass's encoded history, and its deferred actions: one per change of a log start during the stall.
 - With TLS, the read buffer that a partial record keeps.
 - One partition's list of producers or transactional IDs, while one task of its shard builds it.

@@ -20,6 +20,9 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
      */
     public record Memory(
             long budgetBytes, int minChunkBytes, int maxChunkBytes, long maxProducerCount, long retainedProducerCount) {
+        /** The most resident memory per byte of the budget: the reserve, the cold cache and the allocator's spare. */
+        public static final double PEAK_FACTOR = 1.25 + 1.0 / 8 + 1.0 / 16;
+
         public Memory {
             requireAtLeast("maxProducerCount", maxProducerCount, 1);
             requireAtLeast("minChunkBytes", minChunkBytes, 1);

@@ -7,7 +7,7 @@ import io.runflat.common.MalformedDataException;
 import io.runflat.kafka.memory.ClientMemoryBudget;
 import java.util.ArrayDeque;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,7 @@ public final class RequestFrameDecoder {
 
     private final ByteBufAllocator allocator;
     private final ClientMemoryBudget memory;
-    private final BooleanSupplier canAllocateAhead;
+    private final LongSupplier getMaxAheadBytes;
 
     private final ArrayDeque<ByteBuf> inputs = new ArrayDeque<>(2);
     private long queuedBytes;
@@ -37,11 +37,10 @@ public final class RequestFrameDecoder {
     private int frameSize;
     private @Nullable ByteBuf partialFrame;
 
-    public RequestFrameDecoder(
-            ByteBufAllocator allocator, ClientMemoryBudget memory, BooleanSupplier canAllocateAhead) {
+    public RequestFrameDecoder(ByteBufAllocator allocator, ClientMemoryBudget memory, LongSupplier getMaxAheadBytes) {
         this.allocator = allocator;
         this.memory = memory;
-        this.canAllocateAhead = canAllocateAhead;
+        this.getMaxAheadBytes = getMaxAheadBytes;
     }
 
     /** Takes ownership of {@code input}. */
@@ -173,8 +172,12 @@ public final class RequestFrameDecoder {
         if (current != null && current.capacity() >= requiredBytes) {
             return current;
         }
-        int growthFactor = canAllocateAhead.getAsBoolean() ? GROWTH_FACTOR : 1;
-        int capacity = (int) Math.min(frameSize, (long) requiredBytes * growthFactor);
+        // Counting down from the frame's size keeps the last copy, which needs both buffers, at a quarter of it.
+        int capacity = frameSize;
+        while (capacity / GROWTH_FACTOR >= Math.max(1, requiredBytes)) {
+            capacity /= GROWTH_FACTOR;
+        }
+        capacity = (int) Math.min(capacity, requiredBytes + getMaxAheadBytes.getAsLong());
         ByteBuf larger = allocator.directBuffer(capacity, capacity);
         memory.addBytes(capacity);
         if (current != null) {

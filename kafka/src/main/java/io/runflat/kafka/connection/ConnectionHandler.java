@@ -95,7 +95,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
         this.readAdmission = new ReadAdmission(
                 limits.memory(), connection.getHeldBatches(), () -> loop.execute(this::onRequestAdmitted));
         this.frames = new RequestFrameDecoder(
-                channel.alloc(), limits.getBudget(Pool.REQUESTS), readAdmission::canAllocateAhead);
+                channel.alloc(), limits.getBudget(Pool.REQUESTS), readAdmission::getMaxAheadBytes);
         responses.runAfterRelease(readAdmission::releaseHeldReservation);
         this.timeouts = new ConnectionTimeouts(limits, loop.getClock());
         this.coordinatorLookupTrigger = new CoordinatorLookupTrigger(connection, responses);

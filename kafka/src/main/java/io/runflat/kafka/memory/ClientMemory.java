@@ -46,6 +46,18 @@ public final class ClientMemory {
         METADATA_CACHE
     }
 
+    /** The pool, the unused parts of its read buffers, two reserves, and held batches of twice the pool. */
+    private static final double REQUEST_PEAK_FACTOR = 6;
+
+    /** Three times {@link Pool#RESPONSES}, and three times {@link Pool#OTHER_RESPONSES}. */
+    private static final double RESPONSE_PEAK_FACTOR = 4.5;
+
+    /** A pool admits one request or response beyond its limit, and a request's batches may be copied. */
+    private static final double OVERSIZED_BUFFER_COUNT = 2;
+
+    /** The tiny requests and responses that no pool delays. */
+    private static final double DIRECT_BYTES_PER_CONNECTION = 8 * 1024;
+
     private final Map<Pool, ClientMemoryBudget> budgets = new EnumMap<>(Pool.class);
     private final AtomicLong heldBatchBytes = new AtomicLong();
     private final AtomicLong closedConnectionBytes = new AtomicLong();
@@ -68,6 +80,15 @@ public final class ClientMemory {
             case PRODUCE_HEAP, FETCH_HEAP, OTHER_HEAP, FETCH_SESSIONS, REJECTIONS -> heapBytes / 8;
             case LOOKUPS, METADATA_CACHE -> heapBytes / 32;
         };
+    }
+
+    /** Returns the direct memory of all connections while every pool is exhausted, without the buffers of TLS. */
+    public static double computePeakDirectBytes(
+            long requestMemoryBytes, long responseMemoryBytes, int maxRequestBytes, int connectionCount) {
+        return REQUEST_PEAK_FACTOR * requestMemoryBytes
+                + RESPONSE_PEAK_FACTOR * responseMemoryBytes
+                + OVERSIZED_BUFFER_COUNT * maxRequestBytes
+                + DIRECT_BYTES_PER_CONNECTION * connectionCount;
     }
 
     public ClientMemoryBudget getBudget(Pool pool) {

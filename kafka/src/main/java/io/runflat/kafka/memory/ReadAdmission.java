@@ -124,9 +124,9 @@ public final class ReadAdmission {
         return isStalled() && frameReservation != null && frameReservation.hasWaitingRequests();
     }
 
-    /** Returns whether the buffer of the incomplete frame may be larger than the bytes that have arrived. */
-    public boolean canAllocateAhead() {
-        return isFrameAdmitted || !memory.isExhausted();
+    /** Returns by how much the buffer of the incomplete frame may exceed the bytes that have arrived. */
+    public long getMaxAheadBytes() {
+        return isFrameAdmitted ? Integer.MAX_VALUE : Math.max(0, memory.getLimitBytes() - memory.getUsedBytes());
     }
 
     /** {@code missingFrameBytes} is what the incomplete frame still lacks. */

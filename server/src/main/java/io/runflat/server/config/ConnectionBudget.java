@@ -16,7 +16,7 @@ record ConnectionBudget(Machine machine) {
     int getDefaultClientCount() {
         long fileCount = machine.maxOpenFileCount();
         long count = Math.min(fileCount / 4 * 3, machine.memoryBytes() / MEMORY_BYTES_PER_CONNECTION);
-        count = Math.min(count, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
+        count = Math.min(count, machine.heapBytes() / HEAP_BYTES_PER_CONNECTION);
         return Math.clamp(count, 1, getMaxClientCount());
     }
 

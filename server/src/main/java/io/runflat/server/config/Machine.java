@@ -6,7 +6,12 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
 /** The resources from which defaults are derived. */
-public record Machine(int coreCount, long memoryBytes, long maxOpenFileCount) {
+public record Machine(int coreCount, long memoryBytes, long heapBytes, long maxOpenFileCount) {
+    /** Assumes the launcher's default heap. */
+    public Machine(int coreCount, long memoryBytes, long maxOpenFileCount) {
+        this(coreCount, memoryBytes, Math.min(memoryBytes / 4, 4L << 30), maxOpenFileCount);
+    }
+
     /** Follows container limits, CPU affinity, {@code -XX:ActiveProcessorCount} and {@code -XX:MaxRAM}. */
     public static Machine detectMachine() {
         long memoryBytes = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
@@ -14,6 +19,7 @@ public record Machine(int coreCount, long memoryBytes, long maxOpenFileCount) {
         return new Machine(
                 Runtime.getRuntime().availableProcessors(),
                 maxRamBytes > 0 ? Math.min(memoryBytes, maxRamBytes) : memoryBytes,
+                Runtime.getRuntime().maxMemory(),
                 ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                         ? unix.getMaxFileDescriptorCount()
                         : Long.MAX_VALUE);

@@ -35,7 +35,6 @@ public final class NodeConfig {
     private static final int HEAP_BYTES_PER_PRODUCER = 1024;
 
     private static final int MAX_DEFAULT_SHARD_COUNT = 8;
-    private static final long MIB = 1024 * 1024;
 
     private final SettingValues values;
     private final long memoryBytesPerDirectory;
@@ -56,6 +55,11 @@ public final class NodeConfig {
         objectStore = getRole() == Role.BROKER ? RemoteStoreSettings.createStore(values) : null;
         connectionBudget = new ConnectionBudget(machine);
         values.deriveDefault(SecuritySettings.MAX_CONNECTIONS, connectionBudget.getDefaultClientCount());
+        if (getRole() == Role.BROKER) {
+            int connectionCount =
+                    Math.min(values.getValue(SecuritySettings.MAX_CONNECTIONS), connectionBudget.getMaxClientCount());
+            new MemoryPlan(values, machine, connectionCount).deriveDefaults(warningHandler);
+        }
         security = new NodeSecurity(values, listeners, getRole(), connectionBudget, warningHandler);
         int metricsPort = findMetricsEndpoint().map(Endpoint::port).orElse(-1);
         if (listeners.bound().values().stream().anyMatch(endpoint -> endpoint.port() == metricsPort)) {
@@ -324,12 +328,6 @@ public final class NodeConfig {
     }
 
     private void deriveBrokerDefaults(Machine machine) {
-        long queueBytes = Math.clamp(machine.memoryBytes() / 32, 32 * MIB, 256 * MIB);
-        values.deriveDefault(Settings.QUEUED_MAX_REQUEST_BYTES, queueBytes);
-        values.deriveDefault(Settings.QUEUED_MAX_RESPONSE_BYTES, queueBytes);
-        values.deriveDefault(Settings.GROUP_MEMORY_BYTES, queueBytes);
-        values.deriveDefault(Settings.TRANSACTION_MEMORY_BYTES, queueBytes);
-        values.deriveDefault(RemoteStoreSettings.MEMORY_BYTES, 2 * queueBytes);
         // The disk threads and the kernel's network processing need half of the cores. But one shard on two cores has
         // no
         // capacity for a burst; see journal/decisions/latency-budget.md.
@@ -337,9 +335,6 @@ public final class NodeConfig {
         values.deriveDefault(
                 Settings.SHARD_COUNT,
                 Math.clamp(Math.ceilDiv(coreCount, 2), Math.min(coreCount, 2), MAX_DEFAULT_SHARD_COUNT));
-        values.deriveDefault(
-                Settings.STORAGE_MEMORY_BYTES,
-                StorageConfig.createDefault(memoryBytesPerDirectory, 0).memory().budgetBytes());
         deriveMilliseconds(TopicSetting.RETENTION_MS, Settings.LOG_RETENTION_MINUTES, TimeUnit.MINUTES);
         deriveMilliseconds(TopicSetting.RETENTION_MS, Settings.LOG_RETENTION_HOURS, TimeUnit.HOURS);
         deriveMilliseconds(TopicSetting.SEGMENT_MS, Settings.LOG_ROLL_HOURS, TimeUnit.HOURS);

@@ -52,7 +52,7 @@ final class RemoteStoreSettings {
             "remote.storage.memory.bytes",
             ValueFormat.createLongRange(32 << 20, Long.MAX_VALUE),
             null,
-            "Memory for uploads and remote reads. Default: 1/16 of the memory, from 64 MiB to 512 MiB.");
+            "Memory for uploads and remote reads. Default: 1/16 of the memory, from 32 MiB to 512 MiB.");
 
     private RemoteStoreSettings() {}
 

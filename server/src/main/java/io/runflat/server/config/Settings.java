@@ -135,7 +135,7 @@ final class Settings {
             createLongRange(16 * MIB, Long.MAX_VALUE),
             null,
             "Off-heap memory per data directory for unwritten data and caches; it sets how long a stall is absorbed."
-                    + " Default: a quarter of the memory divided by the directories, from 128 MiB to 2 GiB.");
+                    + " Default: up to a quarter of the memory divided by the directories, and at most 2 GiB.");
     static final Setting<Long> STORAGE_SCRUB_BYTES_PER_SECOND = define(
             "storage.scrub.bytes.per.second",
             BROKER,
@@ -154,19 +154,19 @@ final class Settings {
             BROKER,
             createLongRange(MIB, Long.MAX_VALUE),
             null,
-            "Off-heap memory for client requests. Default: 1/32 of the memory, from 32 MiB to 256 MiB.");
+            "Off-heap memory for client requests. Default: 1/96 to 1/32 of the memory, and at most 256 MiB.");
     static final Setting<Long> QUEUED_MAX_RESPONSE_BYTES = define(
             "queued.max.response.bytes",
             BROKER,
             createLongRange(MIB, Long.MAX_VALUE),
             null,
-            "Off-heap memory for unsent responses. Default: 1/32 of the memory, from 32 MiB to 256 MiB.");
+            "Off-heap memory for unsent responses. Default: 1/96 to 1/32 of the memory, and at most 256 MiB.");
     static final Setting<Integer> SOCKET_REQUEST_MAX_BYTES = define(
             "socket.request.max.bytes",
             BROKER,
             createIntRange(1024, 1024 * MIB),
-            100 * MIB,
-            "A larger client request closes its connection.");
+            null,
+            "A larger client request closes its connection. Default: 100 MiB, and at most a tenth of the memory.");
     static final Setting<Long> CONNECTIONS_MAX_IDLE_MS = define(
             "connections.max.idle.ms",
             BROKER,
