@@ -5,6 +5,8 @@
  * One transactional ID. A sent message stays deliverable forever, which covers loss, duplication and reordering.
  * Coordinator entries are validated when applied, so a coordinator failover appears as lost writes, stale grants
  * and repeated decisions. A partition election truncates any uncommitted suffix.
+ * A grant lets a partition append before its registration commits. Only release 0.4.0 has them, so every check but
+ * FENCING covers an upgrade too.
  */
 #ifndef PARTITION_COUNT
 #define PARTITION_COUNT 2
@@ -47,13 +49,13 @@ bool has_ended_in_epoch, is_initializing, is_finished;
 hidden byte has_open_transaction, i, j, k, q, pass, row_epoch, last_number, is_open, present, committed_data, open_data, visible, aborted, found;
 hidden short entry;
 #ifdef FENCING
-/* Checks that no batch is appended after the initialization that has fenced it. The coordinator loses no grant. */
+/* Checks that no batch is appended after the initialization that has fenced it. */
 byte fencing_epoch;
 #endif
 #if defined(FENCING) && !defined(NO_GRANT_REGISTRATION)
-#define REGISTER_GRANTS current.participants = current.participants | current.granted
+#define APPENDING_PARTITIONS(n) stored[n].participants
 #else
-#define REGISTER_GRANTS skip
+#define APPENDING_PARTITIONS(n) (stored[n].granted | stored[n].participants)
 #endif
 #ifdef OPERATOR_ABORT
 /* One abort of the transaction that is open in partition 0, which follows its control batch last_number. */
@@ -90,7 +92,6 @@ inline append_entry(p, kind, entry_epoch, value) {
 }
 
 inline decide_transaction(result, bumps_epoch) {
-  REGISTER_GRANTS;
   current.outcome = result; current.next_epoch = current.epoch + bumps_epoch;
   stored[number + 1].epoch = current.next_epoch; last_decision = number; number++; has_ended_in_epoch = !bumps_epoch
 }
@@ -182,7 +183,7 @@ inline start_transaction(start_epoch, uses_v2) {
 inline append_batch(t, p) {
   scan_log(p); found = 0;
   for (j : 1 .. number) {
-    found = found || (j > last_number && stored[j].epoch == clients[t].epoch && HAS(stored[j].granted | stored[j].participants, p))
+    found = found || (j > last_number && stored[j].epoch == clients[t].epoch && HAS(APPENDING_PARTITIONS(j), p))
   }
   found = found && !REPEATS_BATCH(t, p);
   if
@@ -380,7 +381,6 @@ active proctype Cluster() {
 #endif
   :: d_step { current.participants != 0 && number <= MAX_NUMBER -> decide_transaction(ABORT, 1) }
   :: d_step { !is_initializing && started_count < TRANSACTION_COUNT && number < MAX_NUMBER ->
-       REGISTER_GRANTS;
        if
        :: current.participants != 0 -> decide_transaction(ABORT, 1)
        :: else

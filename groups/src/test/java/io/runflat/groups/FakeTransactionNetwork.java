@@ -1,5 +1,6 @@
 package io.runflat.groups;
 
+import org.jspecify.annotations.Nullable;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.ScheduledTask;
@@ -27,8 +28,11 @@ final class FakeTransactionNetwork {
 
     final Set<PartitionId> unavailablePartitions = new HashSet<>();
 
-    /** Requests for a grant still arrive. */
     boolean losesRegistrations;
+
+    /** If set, a registration succeeds with this number without reaching the coordinator. */
+    @Nullable
+    Long unstoredNumber;
 
     private record Broker(EventLoop loop, TransactionHandler handler) {}
 
@@ -101,11 +105,11 @@ final class FakeTransactionNetwork {
             PartitionId target, TransactionRequest request, Consumer<TransactionResponse> callback) {
         boolean isOffsetsTopic = target.topicId().equals(log.getTopic().id());
         if (unavailablePartitions.contains(target)
-                || (losesRegistrations
-                        && request instanceof RegisterParticipant registration
-                        && !registration.acceptsGrant())
+                || (losesRegistrations && request instanceof RegisterParticipant)
                 || (isOffsetsTopic && !brokers.containsKey(log.getInfo().leader()))) {
             callback.accept(TransactionResponse.RETRY);
+        } else if (unstoredNumber != null && request instanceof RegisterParticipant) {
+            callback.accept(new TransactionResponse(TransactionResponse.Status.REGISTERED, unstoredNumber));
         } else if (isOffsetsTopic) {
             sendToBroker(log.getInfo().leader(), request, callback);
         } else {

@@ -24,7 +24,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionCoordinatorTest {
     private final GroupCluster cluster = new GroupCluster(1);
@@ -109,29 +108,21 @@ class TransactionCoordinatorTest {
         assertThat(cluster.awaitResult(grant).status()).isEqualTo(Status.FENCED);
     }
 
-    @Test
-    void initializationFencesThePartitionOfAnUnregisteredGrant() {
+    /** A leader of release 0.4.0 asks for a grant, and appends after any successful response. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void initializationFencesEveryPartitionThatMayAppend(boolean movesCoordinator) {
         TestProducer previous = TestProducer.startProducer(cluster, true);
-        assertThat(previous.registerParticipant(ORDERS_0, true).status()).isEqualTo(Status.GRANTED);
-        cluster.runForMs(10);
+        assertThat(previous.registerParticipant(ORDERS_0, true).status()).isIn(Status.GRANTED, Status.REGISTERED);
+        if (movesCoordinator) {
+            cluster.moveCoordinator(1);
+        }
 
         TestProducer.startProducer(cluster, true);
 
         assertThat(cluster.router.getDecisions(ORDERS_0))
-                .containsExactly(
-                        new ApplyDecision(previous.epoch.producerId(), (short) 0, (short) 1, 1, false, true, 0));
-    }
-
-    @Test
-    @ExpectedToFail(value = "grant-of-a-failed-coordinator", withExceptions = AssertionError.class)
-    void initializationFencesThePartitionOfAFormerCoordinatorsGrant() {
-        TestProducer previous = TestProducer.startProducer(cluster, true);
-        assertThat(previous.registerParticipant(ORDERS_0, true).status()).isEqualTo(Status.GRANTED);
-        cluster.moveCoordinator(1);
-
-        TestProducer.startProducer(cluster, true);
-
-        assertThat(cluster.router.getDecisions(ORDERS_0)).isNotEmpty();
+                .containsExactly(new ApplyDecision(
+                        previous.epoch.producerId(), (short) 0, (short) 1, 1, false, true, movesCoordinator ? 1 : 0));
     }
 
     @Test

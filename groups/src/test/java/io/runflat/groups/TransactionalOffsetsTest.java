@@ -102,17 +102,41 @@ class TransactionalOffsetsTest {
         assertThat(cluster.fetchOffsets()).isEmpty();
     }
 
-    @Test
-    void offsetsOfAnAbortedRegistrationAreNeitherAcknowledgedNorKept() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void offsetsOfAnAbortedRegistrationAreNeitherAcknowledgedNorKept(boolean movesCoordinator) {
         TestProducer producer = TestProducer.startProducer(cluster, true);
-        cluster.router.losesRegistrations = true;
+        if (movesCoordinator) {
+            cluster.router.losesRegistrations = true;
+        } else {
+            cluster.log.suspendCommits();
+            var _ = producer.startEnd(false);
+            cluster.runForMs(10);
+        }
         var commit = producer.startOffsetCommit(GroupCluster.createCommit(MemberIdentity.NONE, -1, ORDERS_0, 5));
         cluster.runForMs(10);
-        // The next coordinator does not know of the grant.
-        cluster.moveCoordinator(1);
-        assertThat(producer.endTransaction(false)).isEqualTo(NONE);
-        cluster.router.losesRegistrations = false;
+        if (movesCoordinator) {
+            cluster.moveCoordinator(1);
+            assertThat(producer.endTransaction(false)).isEqualTo(NONE);
+            cluster.router.losesRegistrations = false;
+        } else {
+            cluster.log.resumeCommits();
+        }
+
         assertThat(cluster.awaitResult(commit).error()).isEqualTo(CoordinatorError.PRODUCER_FENCED);
+        assertThat(cluster.awaitResult(startStableFetch(ORDERS_0)).unstablePartitions())
+                .isEmpty();
+        assertThat(cluster.fetchOffsets()).isEmpty();
+    }
+
+    /** A coordinator of release 0.4.0 grants a transaction that no entry lists, as this network does. */
+    @Test
+    void offsetsWithoutARegistrationAreRemoved() {
+        TestProducer producer = TestProducer.startProducer(cluster, true);
+        cluster.router.unstoredNumber = 1L;
+        assertThat(producer.sendOffset(ORDERS_0, 5)).isEqualTo(NONE);
+        cluster.router.unstoredNumber = null;
+        assertThat(producer.endTransaction(false)).isEqualTo(NONE);
         assertThat(cluster.awaitResult(startStableFetch(ORDERS_0)).unstablePartitions())
                 .containsExactly(ORDERS_0);
 

@@ -33,8 +33,7 @@ class ParticipantTest {
     private static final short TRANSACTIONAL_FLAG = 0x10;
     private static final TransactionalClient V1_CLIENT = new TransactionalClient("billing", false);
     private static final TransactionalClient V2_CLIENT = new TransactionalClient("billing", true);
-    private static final Predicate<TransactionRequest> GRANT = matchRegistration(true);
-    private static final Predicate<TransactionRequest> REGISTRATION = matchRegistration(false);
+    private static final Predicate<TransactionRequest> REGISTRATION = RegisterParticipant.class::isInstance;
     private static final Predicate<TransactionRequest> QUERY = QueryTransaction.class::isInstance;
 
     private record HeldRequest(TransactionRequest request, Consumer<TransactionResponse> callback) {}
@@ -55,13 +54,14 @@ class ParticipantTest {
     }
 
     @Test
-    void batchIsAppendedAfterTheGrantAndAcknowledgedAfterTheRegistration() {
+    void batchIsAppendedOnlyAfterItsRegistrationHasCommitted() {
         AppendResult result = sendBatch(0, 0);
         assertThat(getLeader().getLogEndOffset()).isZero();
-
-        respond(GRANT, Status.GRANTED, 1);
-        assertThat(getLeader().getHighWatermark()).isEqualTo(1);
         assertThat(result.isDone()).isFalse();
+        assertThat(heldRequests)
+                .as("a coordinator of release 0.4.0 would respond to a request for a grant before the commit")
+                .extracting(held -> ((RegisterParticipant) held.request()).acceptsGrant())
+                .containsExactly(false);
 
         respond(REGISTRATION, Status.REGISTERED, 1);
         assertThat(result.error).isEqualTo(PartitionError.NONE);
@@ -256,8 +256,7 @@ class ParticipantTest {
 
     @Test
     void decisionWaitsForTheAbortOfAnOlderEpochsOrphan() {
-        sendBatch(0, 0);
-        respond(GRANT, Status.GRANTED, 1);
+        openTransaction(0, 1);
 
         assertThat(sendDecision(1, 2, 2, true)).hasValue(Status.RETRY);
         respond(QUERY, Status.ORPHANED, 0);
@@ -267,22 +266,8 @@ class ParticipantTest {
     }
 
     @Test
-    void batchWhoseRegistrationFailsAfterTheGrantIsAbortedAtOnce() {
-        AppendResult result = sendBatch(0, 0);
-        respond(GRANT, Status.GRANTED, 1);
-
-        respond(REGISTRATION, Status.FENCED, 0);
-        respond(QUERY, Status.ORPHANED, 0);
-
-        assertThat(result.error).isEqualTo(PartitionError.INVALID_PRODUCER_EPOCH);
-        assertThat(isAborted(0)).isTrue();
-        assertThat(getLeader().getReadBounds()).isEqualTo(new ReadBounds(0, 2, 2));
-    }
-
-    @Test
     void newLeaderQueriesAnOpenTransaction() {
-        sendBatch(0, 0);
-        respond(GRANT, Status.GRANTED, 1);
+        openTransaction(0, 1);
 
         electSuccessor();
         respond(QUERY, Status.ORPHANED, 0);
@@ -317,13 +302,10 @@ class ParticipantTest {
 
     @Test
     void newLeaderAcknowledgesADuplicateOnlyAfterItsOwnRegistration() {
-        AppendResult original = sendBatch(0, 0);
-        respond(GRANT, Status.GRANTED, 1);
+        openTransaction(0, 1);
         electSuccessor();
-        assertThat(original.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
 
         AppendResult retry = sendBatch(0, 0);
-        respond(GRANT, Status.GRANTED, 1);
         assertThat(retry.isDone()).isFalse();
 
         respond(REGISTRATION, Status.REGISTERED, 1);
@@ -396,9 +378,9 @@ class ParticipantTest {
     @Test
     void silentCoordinatorCausesARetriableError() {
         AppendResult result = sendBatch(0, 0);
-        respond(GRANT, Status.GRANTED, 1);
 
         assertThat(cluster.waitForResult(result).error).isEqualTo(PartitionError.REQUEST_TIMED_OUT);
+        assertThat(getLeader().getLogEndOffset()).isZero();
     }
 
     /** Sequences continue across the transactions of one epoch, also after the row has expired. */
@@ -431,10 +413,6 @@ class ParticipantTest {
         assertThat(cluster.waitForResult(sendBatch(0, 0)).error).isEqualTo(PartitionError.NONE);
     }
 
-    private static Predicate<TransactionRequest> matchRegistration(boolean acceptsGrant) {
-        return request -> request instanceof RegisterParticipant register && register.acceptsGrant() == acceptsGrant;
-    }
-
     private Partition getLeader() {
         return cluster.getBroker(cluster.leader).getPartition();
     }
@@ -459,7 +437,6 @@ class ParticipantTest {
     private void openTransaction(int epoch, long number) {
         AppendResult result = sendBatch(epoch, 0);
         respond(REGISTRATION, Status.REGISTERED, number);
-        heldRequests.removeIf(held -> GRANT.test(held.request()));
         assertThat(result.error).isEqualTo(PartitionError.NONE);
     }
 

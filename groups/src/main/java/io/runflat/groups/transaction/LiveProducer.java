@@ -33,7 +33,6 @@ final class LiveProducer {
     private final int retirementEpoch;
     private final Runnable onIdle;
     private final ProducerActivity activity;
-    private final Grants grants = new Grants();
     private final Set<Request<?>> requests = new LinkedHashSet<>();
     private @Nullable ScheduledTask timeoutTask;
     private long timeoutNumber;
@@ -114,7 +113,7 @@ final class LiveProducer {
             checkTimeout(stored);
         }
         evaluateRequests(stored);
-        if (requests.isEmpty() && (stored == null || (stored.isIdle() && grants.isIdle(stored)))) {
+        if (requests.isEmpty() && (stored == null || stored.isIdle())) {
             close();
             onIdle.run();
         }
@@ -131,26 +130,13 @@ final class LiveProducer {
             }
         }
         if (!additions.isEmpty()) {
-            writeAddition(
+            long wallClockMs = context.getLoop().getClock().getWallClockMs();
+            context.writeChange(
+                    transactionalId,
                     stored,
-                    List.copyOf(additions),
+                    new ParticipantsAdded(List.copyOf(additions), wallClockMs),
                     error -> addingRequests.forEach(request -> request.resumeRequest(error)));
         }
-    }
-
-    private void writeAddition(
-            @Nullable StoredProducer stored, List<PartitionId> participants, Consumer<CoordinatorError> callback) {
-        long wallClockMs = context.getLoop().getClock().getWallClockMs();
-        context.writeChange(transactionalId, stored, new ParticipantsAdded(participants, wallClockMs), callback);
-    }
-
-    private void writeChange(
-            @Nullable StoredProducer stored, TransactionChange change, Consumer<CoordinatorError> callback) {
-        List<PartitionId> granted = stored != null && change.endsTransaction() ? grants.startEnd(stored) : List.of();
-        if (!granted.isEmpty()) {
-            writeAddition(stored, granted, _ -> {});
-        }
-        context.writeChange(transactionalId, stored, change, callback);
     }
 
     private void checkTimeout(StoredProducer stored) {
@@ -191,7 +177,8 @@ final class LiveProducer {
 
     private void writeAbort(StoredProducer stored, TransactionChange change) {
         isAborting = true;
-        writeChange(
+        context.writeChange(
+                transactionalId,
                 stored,
                 change,
                 error -> context.getLoop().scheduleMs(error == CoordinatorError.NONE ? 0 : RETRY_DELAY_MS, () -> {
@@ -237,18 +224,11 @@ final class LiveProducer {
                 }
                 case Operation.Write<T>(TransactionChange change) -> {
                     isBusy = true;
-                    writeChange(stored, change, this::resumeRequest);
+                    context.writeChange(transactionalId, stored, change, this::resumeRequest);
                 }
                 case Operation.Add<T>(List<PartitionId> participants) -> {
                     isBusy = true;
                     return participants;
-                }
-                case Operation.Grant<T>(PartitionId participant, T result) -> {
-                    if (!grants.tryGrant(Objects.requireNonNull(stored), participant)) {
-                        isBusy = true;
-                        return List.of(participant);
-                    }
-                    completeRequest(result);
                 }
                 case Operation.AwaitDelivery<T> _ -> {}
             }

@@ -25,9 +25,6 @@ interface Operation<T> {
     /** Adds {@code participants} to the current transaction. Concurrent additions share one entry. */
     record Add<T>(List<PartitionId> participants) implements Step<T> {}
 
-    /** Responds at once if {@link Grants} allows it, and otherwise acts as an {@link Add}. */
-    record Grant<T>(PartitionId participant, T result) implements Step<T> {}
-
     record AwaitDelivery<T>() implements Step<T> {}
 
     /** @param stored null if the transactional ID is unknown */

@@ -49,6 +49,7 @@ final class QueryOperation implements Operation<TransactionResponse> {
             return new RespondUnconfirmed<>(new TransactionResponse(Status.PENDING));
         }
         if (isCurrent && !stored.hasEndedInEpoch()) {
+            // Release 0.4.0 appends before the registration commits.
             // An abort would lose a batch whose retry is then acknowledged as a duplicate.
             CodeProbes.recordHit("groups.transaction_late_registration");
             hasAdded = true;

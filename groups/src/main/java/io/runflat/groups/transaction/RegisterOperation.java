@@ -10,8 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A participant's request for the transaction of a batch. A replaced coordinator may grant it, since the participant
- * acknowledges nothing without a committed registration.
+ * A participant's request for the transaction of a batch. It succeeds only once the registration is committed, so every
+ * later coordinator sends that participant the decision which fences the batch.
  */
 record RegisterOperation(RegisterParticipant request) implements Operation<TransactionResponse> {
     @Override
@@ -29,9 +29,7 @@ record RegisterOperation(RegisterParticipant request) implements Operation<Trans
         if (activity.mustDelayStart(stored)) {
             return new AwaitDelivery<>();
         }
-        return request.acceptsGrant()
-                ? new Grant<>(request.participant(), new TransactionResponse(Status.GRANTED, stored.getNumber()))
-                : new Add<>(List.of(request.participant()));
+        return new Add<>(List.of(request.participant()));
     }
 
     @Override

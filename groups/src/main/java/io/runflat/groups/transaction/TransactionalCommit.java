@@ -14,8 +14,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One TxnOffsetCommit. Its offsets are written after the grant, while the registration commits, and it succeeds once
- * both are committed. Owned by the event loop of the group's shard.
+ * One TxnOffsetCommit. Its offsets are written once the group's registration is committed. Owned by the event loop of
+ * the group's shard.
  */
 public final class TransactionalCommit {
     /** Validates the member and writes the pending offsets. */
@@ -23,14 +23,9 @@ public final class TransactionalCommit {
         void writeOffsets(long number, Consumer<ItemErrors<PartitionId>> callback);
     }
 
-    private static final long NO_NUMBER = 0;
-
     private final OffsetWriter writer;
     private final Consumer<ItemErrors<PartitionId>> callback;
     private final List<ScheduledTask> tasks = new ArrayList<>();
-    private long grantedNumber = NO_NUMBER;
-    private boolean isRegistered;
-    private @Nullable ItemErrors<PartitionId> writeResult;
     private boolean isComplete;
 
     private TransactionalCommit(OffsetWriter writer, Consumer<ItemErrors<PartitionId>> callback) {
@@ -46,17 +41,13 @@ public final class TransactionalCommit {
             OffsetWriter writer,
             Consumer<ItemErrors<PartitionId>> callback) {
         TransactionalCommit commit = new TransactionalCommit(writer, callback);
-        // Without canAdd, the first response is already final.
-        for (boolean acceptsGrant : request.canAdd() ? List.of(true, false) : List.of(false)) {
-            RegisterParticipant registration = new RegisterParticipant(
-                    request.transactionalId(),
-                    request.producer().producerId(),
-                    request.producer().epoch(),
-                    context.partition().getId(),
-                    request.canAdd(),
-                    acceptsGrant);
-            commit.tasks.add(context.repeatRequest(coordinatorId, registration, commit::handleResponse));
-        }
+        RegisterParticipant registration = new RegisterParticipant(
+                request.transactionalId(),
+                request.producer().producerId(),
+                request.producer().epoch(),
+                context.partition().getId(),
+                request.canAdd());
+        commit.tasks.add(context.repeatRequest(coordinatorId, registration, commit::handleResponse));
         commit.tasks.add(context.getLoop()
                 .scheduleMs(
                         context.config().commitTimeoutMs(),
@@ -65,33 +56,10 @@ public final class TransactionalCommit {
 
     private void handleResponse(TransactionResponse response) {
         switch (response.status()) {
-            case GRANTED, REGISTERED -> handleNumber(response);
+            case REGISTERED -> writer.writeOffsets(response.number(), this::completeCommit);
             case FENCED -> failCommit(CoordinatorError.PRODUCER_FENCED);
             case UNKNOWN_PRODUCER -> failCommit(CoordinatorError.INVALID_PRODUCER_ID_MAPPING);
             default -> failCommit(CoordinatorError.TRANSACTION_ABORTABLE);
-        }
-    }
-
-    private void handleNumber(TransactionResponse response) {
-        if (grantedNumber != NO_NUMBER && grantedNumber != response.number()) {
-            failCommit(CoordinatorError.TRANSACTION_ABORTABLE);
-            return;
-        }
-        isRegistered |= response.status() == Status.REGISTERED;
-        if (grantedNumber == NO_NUMBER) {
-            grantedNumber = response.number();
-            writer.writeOffsets(grantedNumber, result -> {
-                writeResult = result;
-                completeIfCommitted();
-            });
-        } else {
-            completeIfCommitted();
-        }
-    }
-
-    private void completeIfCommitted() {
-        if (writeResult != null && (isRegistered || writeResult.error() != CoordinatorError.NONE)) {
-            completeCommit(writeResult);
         }
     }
 

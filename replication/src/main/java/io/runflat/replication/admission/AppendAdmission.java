@@ -236,7 +236,7 @@ public final class AppendAdmission {
         // Without a sequence, the retry after an early error would be stored twice.
         ClientActivity retryingClient = batch.kind.hasSequences() ? findRetryingClient(batch.origin) : null;
         AppendCallback callback = !batch.isForwardable()
-                ? (batch.registration == null ? batch : TransactionRules.awaitRegistration(batch))
+                ? batch
                 : (error, _, _) -> {
                     if (error == PartitionError.NONE) {
                         batch.onAppendComplete(error, baseOffset, logAppendTimeMs);

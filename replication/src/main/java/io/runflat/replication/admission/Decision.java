@@ -54,7 +54,7 @@ sealed interface Decision {
         LOG_SEARCH,
         /** For the offset at which such a search starts. */
         TIMESTAMP_LOOKUP,
-        /** For the coordinator's grant, or for the end of the producer's previous transaction. */
+        /** For the commit of the registration, or for the end of the producer's previous transaction. */
         TRANSACTION,
         /** For an earlier batch. Unlike the other reasons, this lets the connection's later batches pass. */
         PREDECESSOR

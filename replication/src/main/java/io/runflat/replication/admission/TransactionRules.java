@@ -76,10 +76,10 @@ final class TransactionRules {
         boolean followsOpenTransaction = producer != null && producer.isOpen() && producer.epoch() < epoch;
         boolean mayJoinOtherTransaction =
                 !client.expectsRegistration() && getParticipant(leader).precedesForcedElection(producerId);
-        if (registration.isGranted() && !followsOpenTransaction && !mayJoinOtherTransaction) {
+        if (registration.isCommitted() && !followsOpenTransaction && !mayJoinOtherTransaction) {
             return null;
         }
-        if (registration.isGranted() && mayJoinOtherTransaction) {
+        if (registration.isCommitted() && mayJoinOtherTransaction) {
             CodeProbes.recordHit("replication.inherited_transaction_aborted");
             getParticipant(leader).requestAbort(producerId);
         }
@@ -92,24 +92,6 @@ final class TransactionRules {
             return leader.isConfirmed() ? new Reject(PartitionError.NOT_ENOUGH_REPLICAS) : Reject.NOT_LEADER;
         }
         return batch.canWait(LONG_WAIT_MS) ? Wait.TRANSACTION : new Reject(PartitionError.REQUEST_TIMED_OUT);
-    }
-
-    /** Returns a callback for the commit of the batch, which acknowledges it once it is registered too. */
-    static AppendCallback awaitRegistration(IncomingBatch batch) {
-        Registration registration = Objects.requireNonNull(batch.registration);
-        return (error, baseOffset, logAppendTimeMs) -> {
-            if (error != PartitionError.NONE) {
-                batch.failAppend(error);
-                return;
-            }
-            registration.awaitResult(result -> {
-                if (result == PartitionError.NONE) {
-                    batch.onAppendComplete(result, baseOffset, logAppendTimeMs);
-                } else {
-                    batch.failAppend(result);
-                }
-            });
-        };
     }
 
     /**

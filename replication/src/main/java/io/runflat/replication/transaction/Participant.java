@@ -58,8 +58,8 @@ public final class Participant {
         this.leader = leader;
         this.channel = channel;
         this.resumeBatches = resumeBatches;
-        this.registrations = new Registrations(replica, leader, channel, resumeBatches, this::queryTransaction);
-        // An earlier leader may have appended a batch whose registration was lost.
+        this.registrations = new Registrations(replica, leader, channel, resumeBatches);
+        // A forced election, or a leader of release 0.4.0, may have left a transaction without a registration.
         queryTransactionsBelow(Long.MAX_VALUE);
     }
 

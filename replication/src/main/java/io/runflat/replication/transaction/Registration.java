@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one leader epoch knows about its partition's membership in one transaction. A batch is appended once this has a
- * number, and acknowledged once it has completed without an error.
+ * What one leader epoch knows about its partition's membership in one transaction. A batch is appended once the
+ * coordinator has committed it.
  */
 public final class Registration {
     private static final long NO_NUMBER = 0;
@@ -26,7 +26,6 @@ public final class Registration {
     @Nullable
     ScheduledTask request;
 
-    private final List<Consumer<PartitionError>> callbacks = new ArrayList<>(1);
     private long number = NO_NUMBER;
     private @Nullable PartitionError result;
 
@@ -34,7 +33,7 @@ public final class Registration {
         this.key = key;
     }
 
-    public boolean isGranted() {
+    public boolean isCommitted() {
         return number != NO_NUMBER;
     }
 
@@ -43,22 +42,9 @@ public final class Registration {
         return result == null ? PartitionError.NONE : result;
     }
 
-    /** {@code callback} gets {@link PartitionError#NONE} once the coordinator has committed the registration. */
-    public void awaitResult(Consumer<PartitionError> callback) {
-        if (result == null) {
-            callbacks.add(callback);
-        } else {
-            callback.accept(result);
-        }
-    }
-
-    boolean isComplete() {
-        return result != null;
-    }
-
     /** Returns whether the control batch with {@code controlNumber} has ended this transaction. */
     boolean isEndedBy(long controlNumber) {
-        return isGranted() && number <= controlNumber;
+        return isCommitted() && number <= controlNumber;
     }
 
     void setNumber(long newNumber) {
@@ -71,7 +57,5 @@ public final class Registration {
             request.cancel();
             request = null;
         }
-        callbacks.forEach(callback -> callback.accept(error));
-        callbacks.clear();
     }
 }

@@ -23,26 +23,22 @@ public final class Registrations {
     private final Leader leader;
     private final TransactionChannel channel;
     private final Runnable resumeBatches;
-    private final LongConsumer rejectionListener;
     private final Ticker.Task timeoutTask;
 
-    /** Each producer's last registration that was granted. */
+    /** Each producer's last registration that was committed. */
     private final Map<Long, Registration> latestByProducerId = new HashMap<>();
 
     private final Map<Registration.Key, Registration> incomplete = new LinkedHashMap<>();
 
-    /** @param rejectionListener gets the producer ID of each registration that fails after its grant */
     Registrations(
             ReplicaState replica,
             Leader leader,
             TransactionChannel channel,
-            Runnable resumeBatches,
-            LongConsumer rejectionListener) {
+            Runnable resumeBatches) {
         this.replica = replica;
         this.leader = leader;
         this.channel = channel;
         this.resumeBatches = resumeBatches;
-        this.rejectionListener = rejectionListener;
         this.timeoutTask = replica.getShard().getTicker().createTask(this::failExpired);
     }
 
@@ -59,12 +55,8 @@ public final class Registrations {
         return registration;
     }
 
-    /** The grant spares the batch the wait for the coordinator's commit, so that both commit in parallel. */
+    /** Requires that {@link #findRegistration} has returned null. */
     public Registration startRegistration(Registration.Key key, long deadlineMs) {
-        Registration ended = incomplete.get(key);
-        if (ended != null) {
-            completeRegistration(ended, PartitionError.REQUEST_TIMED_OUT);
-        }
         Registration registration = new Registration(key);
         registration.deadlineMs = deadlineMs;
         incomplete.put(key, registration);
@@ -75,32 +67,29 @@ public final class Registrations {
             completeRegistration(registration, PartitionError.NOT_ENOUGH_REPLICAS);
             return registration;
         }
-        if (key.client().expectsRegistration()) {
-            channel.sendRequest(coordinator, createRequest(registration, /* acceptsGrant= */ true), response -> {
-                if (response.status() == Status.GRANTED || response.status() == Status.REGISTERED) {
-                    handleResponse(registration, response);
-                }
-            });
-        }
-        registration.request = channel.repeatRequest(
-                coordinator,
-                createRequest(registration, /* acceptsGrant= */ false),
-                response -> handleResponse(registration, response));
+        RegisterParticipant request = new RegisterParticipant(
+                key.client().transactionalId(),
+                key.producerId(),
+                key.producerEpoch(),
+                replica.getId(),
+                key.client().expectsRegistration());
+        registration.request =
+                channel.repeatRequest(coordinator, request, response -> handleResponse(registration, response));
         return registration;
     }
 
-    /** Called when a transaction of {@code producerEpoch} has ended. Its batches still get their results. */
+    /** Called when a transaction of {@code producerEpoch} has ended. */
     void removeEnded(long producerId, short producerEpoch) {
         latestByProducerId.computeIfPresent(
                 producerId,
                 (_, registration) -> registration.key.producerEpoch() <= producerEpoch ? null : registration);
     }
 
-    /** Removes the complete registrations that no open transaction uses. Returns whether any remains. */
+    /** Removes the committed registrations that no open transaction uses. Returns whether any remains. */
     boolean removeUnused() {
         latestByProducerId.values().removeIf(registration -> {
             TransactionalProducer producer = findProducer(registration);
-            return registration.isComplete() && (producer == null || !producer.isOpen());
+            return producer == null || !producer.isOpen();
         });
         return !latestByProducerId.isEmpty() || !incomplete.isEmpty();
     }
@@ -109,49 +98,26 @@ public final class Registrations {
         List.copyOf(incomplete.values()).forEach(registration -> completeRegistration(registration, error));
     }
 
-    private RegisterParticipant createRequest(Registration registration, boolean acceptsGrant) {
-        return new RegisterParticipant(
-                registration.key.client().transactionalId(),
-                registration.key.producerId(),
-                registration.key.producerEpoch(),
-                replica.getId(),
-                registration.key.client().expectsRegistration(),
-                acceptsGrant);
-    }
-
     private void handleResponse(Registration registration, TransactionResponse response) {
-        if (registration.isComplete()) {
-            return;
-        }
-        boolean wasGranted = registration.isGranted();
         PartitionError error = switch (response.status()) {
-            case GRANTED, REGISTERED -> PartitionError.NONE;
+            case REGISTERED -> PartitionError.NONE;
             case FENCED -> PartitionError.INVALID_PRODUCER_EPOCH;
             case UNKNOWN_PRODUCER -> PartitionError.INVALID_PRODUCER_ID_MAPPING;
-            case NOT_IN_TRANSACTION, RETRY, PENDING, ORPHANED, APPLIED -> PartitionError.TRANSACTION_ABORTABLE;
+            case NOT_IN_TRANSACTION, GRANTED, RETRY, PENDING, ORPHANED, APPLIED -> PartitionError.TRANSACTION_ABORTABLE;
         };
-        if (error == PartitionError.NONE && !wasGranted) {
+        if (error == PartitionError.NONE) {
             registration.setNumber(response.number());
             latestByProducerId.put(registration.key.producerId(), registration);
         }
-        if (response.status() != Status.GRANTED) {
-            completeRegistration(registration, error);
-        }
-        if (error != PartitionError.NONE && wasGranted) {
-            CodeProbes.recordHit("replication.granted_registration_rejected");
-            rejectionListener.accept(registration.key.producerId());
-        }
+        completeRegistration(registration, error);
         // A replaced coordinator repeats its response, so the next request waits for a tick.
-        if (!wasGranted && !hasEnded(registration)) {
+        if (!hasEnded(registration)) {
             resumeBatches.run();
         }
     }
 
     private void completeRegistration(Registration registration, PartitionError error) {
         incomplete.remove(registration.key);
-        if (error != PartitionError.NONE) {
-            latestByProducerId.remove(registration.key.producerId(), registration);
-        }
         registration.completeWith(error);
     }
 
@@ -159,9 +125,6 @@ public final class Registrations {
         long nowMs = replica.getShard().getTimeMs();
         boolean mayBeReplaced = !leader.isConfirmed();
         for (Registration registration : List.copyOf(incomplete.values())) {
-            if (registration.isComplete()) {
-                continue;
-            }
             if (nowMs >= registration.deadlineMs) {
                 CodeProbes.recordHit("replication.registration_timed_out");
                 completeRegistration(registration, PartitionError.REQUEST_TIMED_OUT);

@@ -17,13 +17,12 @@ public sealed interface TransactionRequest {
     /**
      * Asks the coordinator for the number of the producer's current transaction.
      *
-     * <p>The response is {@code REGISTERED} if a committed entry lists the participant, and otherwise {@code GRANTED},
-     * {@code FENCED}, {@code UNKNOWN_PRODUCER} or {@code NOT_IN_TRANSACTION}.
+     * <p>The response is {@code REGISTERED} once a committed entry lists the participant, or else {@code FENCED},
+     * {@code UNKNOWN_PRODUCER} or {@code NOT_IN_TRANSACTION}.
      *
      * @param transactionalId the ID that the client is authorized to use
      * @param canAdd whether the client expects the broker to add the participant (V2), or has added it itself (V1)
-     * @param acceptsGrant whether the coordinator may respond {@code GRANTED} at once, from memory. If not, it responds
-     *     after the commit
+     * @param acceptsGrant whether the response may be {@code GRANTED}. Only release 0.4.0 sets and reads it
      */
     @WireTag(0)
     record RegisterParticipant(
@@ -33,7 +32,12 @@ public sealed interface TransactionRequest {
             PartitionId participant,
             boolean canAdd,
             boolean acceptsGrant)
-            implements TransactionRequest {}
+            implements TransactionRequest {
+        public RegisterParticipant(
+                String transactionalId, long producerId, short producerEpoch, PartitionId participant, boolean canAdd) {
+            this(transactionalId, producerId, producerEpoch, participant, canAdd, /* acceptsGrant= */ false);
+        }
+    }
 
     /**
      * Asks the coordinator about a transaction that is open at the participant. The response is {@code PENDING},

@@ -3,7 +3,7 @@ package io.runflat.replication.transaction;
 import io.runflat.common.WireTag;
 
 /**
- * @param number the transaction's number with {@code GRANTED}, {@code REGISTERED} and the {@code PENDING} of an abort,
+ * @param number the transaction's number with {@code REGISTERED} and the {@code PENDING} of an abort,
  *     and otherwise 0
  */
 public record TransactionResponse(Status status, long number) {
@@ -15,7 +15,7 @@ public record TransactionResponse(Status status, long number) {
          */
         @WireTag(0)
         RETRY,
-        /** The participant may append. Its registration may still be lost. */
+        /** Release 0.4.0 responds with this before the commit, if the request allows it. */
         @WireTag(1)
         GRANTED,
         /** A committed entry lists the participant in the transaction. */

@@ -4,9 +4,8 @@
  * <p>A leader's reactions, which {@code spec/transactions.pml} models:
  *
  * <ul>
- *   <li>A transaction's first batch: the leader holds it until the coordinator's grant, and until the producer's
- *       transaction of an older epoch has ended. The batch then commits in parallel with its registration, and is
- *       acknowledged after both.
+ *   <li>A transaction's first batch: the leader holds it until the coordinator has committed the partition's
+ *       registration, and until the producer's transaction of an older epoch has ended.
  *   <li>A batch that repeats one of an ended transaction: the leader answers {@code OUT_OF_ORDER_SEQUENCE_NUMBER}.
  *   <li>No response from the coordinator: the leader answers {@code REQUEST_TIMED_OUT} after 20 s or the request's
  *       timeout.
