@@ -11,4 +11,4 @@ Reading the remote range would have covered neither absent nor corrupt ranges. D
 
 **Tests.** `TransactionLogTest.forcedElectionKeepsATransactionWhoseCommitTheWinnerHas` and `TransactionLogTest.forcedElectionReopensATransactionWhoseCommitIsUnreadable`.
 
-**Cost.** 16 bytes per open transaction in an outline, which release 0.4.0 ignores and does not send. A replica that is itself forced to lead between its rollback and its admission can still take such a transaction for committed.
+**Cost.** 24 bytes per open transaction in an outline, which release 0.4.0 ignores and does not send. [A later fix](second-forced-election-commits-aborted-transaction.md) added the aborts that a follower lacks.

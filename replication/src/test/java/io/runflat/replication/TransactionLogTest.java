@@ -1,5 +1,8 @@
 package io.runflat.replication;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.runflat.storage.TransactionSpan;
 import static io.runflat.replication.TestRecordFilter.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -299,9 +302,9 @@ class TransactionLogTest {
     }
 
     /** The first winner has aborted the transaction, and the second is elected before it has that abort batch. */
-    @Test
-    @ExpectedToFail(value = "second-forced-election-commits-aborted-transaction", withExceptions = AssertionError.class)
-    void replicaThatIsForcedToLeadAfterItsRollbackDoesNotTakeATransactionForCommitted() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicaThatIsForcedToLeadAfterItsRollbackDoesNotTakeATransactionForCommitted(boolean isAbortCommitted) throws IOException {
         long offset = appendRecord(NEW_VALUE);
         cluster.waitForCatchUp(3);
         third.crash();
@@ -320,6 +323,10 @@ class TransactionLogTest {
         RecordBatches.setPosition(
                 abort, 0, third.getLog().getEndEpoch(), third.getLog().getEndOffset());
         third.getLog().appendBatch(abort, 0, abort.readableBytes());
+        if (isAbortCommitted) {
+            third.getLog().advanceCommittedOffset(third.getLog().getEndOffset());
+        }
+        assertThat(isAborted(third, offset)).isEqualTo(isAbortCommitted);
         cluster.network.unblockAllLinks();
         cluster.waitUntil(() -> second.getLog().getEndOffset() <= controlOffset);
         cluster.isolate(3);
@@ -332,6 +339,33 @@ class TransactionLogTest {
                         || second.getLog().getTransactionHistory().getLastStableOffset(Long.MAX_VALUE) == offset)
                 .as("the transaction without a control batch is open or aborted")
                 .isTrue();
+    }
+
+    /** The abort follows an election, so the winner lists it. The follower keeps it, and must not reopen it. */
+    @Test
+    void forcedElectionKeepsAnAbortBelowTheRollback() {
+        long offset = appendRecord(NEW_VALUE);
+        cluster.electLeader(2, cluster.isr);
+        cluster.waitUntil(() -> second.getPartition().isEpochMarkerCommitted());
+        cluster.electLeader(1, cluster.isr);
+        cluster.waitUntil(() -> first.getPartition().isEpochMarkerCommitted());
+        endTransaction(false);
+        cluster.waitForCatchUp(3);
+        third.crash();
+        cluster.commitIsr(1, 2);
+        cluster.commitValues(FILLER);
+        first.crash();
+
+        third.start();
+        cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
+        cluster.electLeader(3, List.of(3));
+        cluster.waitUntil(() -> second.getLog().getEndEpoch() == cluster.leaderEpoch);
+
+        assertThat(third.getLog().getTransactionHistory().listDivergentTransactions(third.getLog().getEpochHistory()))
+                .extracting(TransactionSpan::firstOffset)
+                .containsExactly(offset);
+        assertThat(isAborted(second, offset)).isTrue();
+        assertThat(second.getLog().getTransactionHistory().listOpenTransactions()).isEmpty();
     }
 
     /** The winner has the commit batch, but has not stored that it is committed. */

@@ -20,4 +20,9 @@ public interface EpochHistory {
 
     /** Returns the last epoch that starts at or below {@code offset}, or {@link LogPosition#NO_EPOCH}. */
     int findEpochOfOffset(long offset);
+
+    /** Returns whether {@code firstOffset} and {@code lastOffset} are in different epochs. */
+    default boolean crossesEpochs(long firstOffset, long lastOffset) {
+        return findEpochOfOffset(firstOffset) != findEpochOfOffset(lastOffset);
+    }
 }

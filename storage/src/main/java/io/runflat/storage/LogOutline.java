@@ -11,14 +11,14 @@ import java.util.List;
  *
  * @param firstBatchOffset a batch boundary at or below {@code startOffset}
  * @param contiguousEndOffset the first absent offset, or the end offset
- * @param openTransactions those without a control batch. Releases before 0.5.0 neither write nor read them
+ * @param transactions see {@link TransactionHistory#listDivergentTransactions}. Releases before 0.5.0 neither write nor read them
  */
 public record LogOutline(
         long startOffset,
         long firstBatchOffset,
         long contiguousEndOffset,
         List<EpochMarker> markers,
-        List<OpenTransaction> openTransactions) {
+        List<TransactionSpan> transactions) {
     public static LogOutline readFrom(ByteBuf input) {
         checkFormat(
                 input.isReadable(3 * Long.BYTES), "Log outline is too short: readableBytes=%s", input.readableBytes());
@@ -32,12 +32,12 @@ public record LogOutline(
                 startOffset);
         List<EpochMarker> markers = EpochMarkerCodec.readEpochMarkersWithIds(input);
         return new LogOutline(
-                startOffset, firstBatchOffset, contiguousEndOffset, markers, OpenTransaction.readAll(input));
+                startOffset, firstBatchOffset, contiguousEndOffset, markers, TransactionSpan.readAll(input));
     }
 
     public ByteBuf writeTo(ByteBuf output) {
         output.writeLong(startOffset).writeLong(firstBatchOffset).writeLong(contiguousEndOffset);
-        return OpenTransaction.writeAll(EpochMarkerCodec.writeEpochMarkersWithIds(output, markers), openTransactions);
+        return TransactionSpan.writeAll(EpochMarkerCodec.writeEpochMarkersWithIds(output, markers), transactions);
     }
 
     /**

@@ -21,6 +21,13 @@ public interface TransactionHistory extends AbortedBatches {
     List<TransactionalProducer> listOpenTransactions();
 
     /**
+     * Returns the transactions that another branch of this log may have committed, although this one has not: the open
+     * ones, and those that were aborted in a later leader epoch than they began in. Within one epoch, only the
+     * coordinator's decision or a missing registration aborts a transaction, and either holds in every branch.
+     */
+    List<TransactionSpan> listDivergentTransactions(EpochHistory epochs);
+
+    /**
      * Returns the lowest first offset of a transaction without a committed control batch, or {@code highWatermark} if
      * that is lower. The result may be below the log start.
      */

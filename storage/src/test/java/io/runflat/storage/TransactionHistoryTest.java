@@ -121,6 +121,23 @@ final class TransactionHistoryTest {
         }
     }
 
+    @Test
+    void summariesKeepAnAbortInALaterEpoch() {
+        appendAborts(100);
+        long firstOffset = log.getEndOffset();
+        appendData(OTHER_PRODUCER_ID);
+        log.appendEpochMarker(log.getEndEpoch() + 1);
+        appendControl(OTHER_PRODUCER_ID, false);
+        appendAborts(1_000);
+        storage.scheduler.runForMs(2_000);
+
+        assertThat(log.getTransactionHistory().isAborted(PRODUCER_ID, firstOffset - 2))
+                .as("an adjacent abort is in the index")
+                .isFalse();
+        assertThat(log.getTransactionHistory().listDivergentTransactions(log.getEpochHistory()))
+                .containsExactly(new TransactionSpan(OTHER_PRODUCER_ID, firstOffset, firstOffset + 1));
+    }
+
     /** The follower must not count a transaction as ended before it has the control batch, nor forget an open one. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9})
@@ -298,6 +315,13 @@ final class TransactionHistoryTest {
 
     private static boolean isAborted(PartitionLog source, TestBatch batch) {
         return source.getTransactionHistory().isAborted(batch.producerId(), batch.baseOffset());
+    }
+
+    private void appendAborts(int count) {
+        for (int index = 0; index < count; index++) {
+            appendData(PRODUCER_ID);
+            appendControl(PRODUCER_ID, false);
+        }
     }
 
     private void appendData(long producerId) {

@@ -1,5 +1,6 @@
 package io.runflat.replication.follower;
 
+import io.runflat.storage.TransactionSpan;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
@@ -57,7 +58,7 @@ public final class Follower implements LogComparison.Listener {
     private long comparedOffset;
 
     /** From the last outline, which precedes every rollback. */
-    private List<OpenTransaction> leaderTransactions = List.of();
+    private List<TransactionSpan> leaderTransactions = List.of();
 
     private int subscribedEpoch;
     private long subscribeTimeMs;
@@ -233,7 +234,7 @@ public final class Follower implements LogComparison.Listener {
         if (!replica.hasMissedForcedElection() && replica.isAdmitted()) {
             return;
         }
-        leaderTransactions = leaderLog.openTransactions();
+        leaderTransactions = leaderLog.transactions();
         EpochMarker conflict = log.findConflictingEpochMarker(leaderLog.markers());
         if (conflict != null) {
             LOG.warn("Two metadata histories have assigned leader epoch {} of {}", conflict.epoch(), replica);
@@ -448,13 +449,13 @@ public final class Follower implements LogComparison.Listener {
 
     /**
      * The copy misses the control batches of remote, absent and corrupt ranges. The leader has the same batches below
-     * {@code offset}, so it either lists such a transaction, or has a control batch that precedes this replica's
-     * admission.
+     * {@code offset}, so it either lists such a transaction, or has the same outcome. This replica may be forced to
+     * lead before it gets the leader's control batch.
      */
     private List<OpenTransaction> listReopenedTransactions(long offset) {
         return Stream.concat(
                         Objects.requireNonNull(quarantineCopy).listSplitTransactions().stream(),
-                        leaderTransactions.stream().filter(transaction -> transaction.firstOffset() < offset))
+                        leaderTransactions.stream().filter(span -> span.isOpenAt(offset)).map(span -> new OpenTransaction(span.producerId(), span.firstOffset())))
                 .distinct()
                 .toList();
     }

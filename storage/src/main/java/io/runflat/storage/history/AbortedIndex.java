@@ -1,5 +1,7 @@
 package io.runflat.storage.history;
 
+import io.runflat.storage.EpochHistory;
+import java.util.stream.Stream;
 import static io.runflat.common.Checks.checkFormat;
 import static io.runflat.storage.history.BinarySearch.findFirstIndex;
 
@@ -50,6 +52,14 @@ final class AbortedIndex implements AbortedBatches {
 
     List<AbortedPage> listPages() {
         return List.copyOf(pages);
+    }
+
+    /** Returns the entries whose first batch and abort batch are in different leader epochs. */
+    Stream<AbortedTransaction> streamEntriesAcrossEpochs(EpochHistory epochs) {
+        return pages.stream()
+                .filter(page -> epochs.crossesEpochs(page.minFirstOffset, page.maxControlOffset))
+                .flatMap(page -> page.listEntries().stream())
+                .filter(entry -> epochs.crossesEpochs(entry.firstOffset(), entry.controlOffset()));
     }
 
     List<Summary> listSummaries() {

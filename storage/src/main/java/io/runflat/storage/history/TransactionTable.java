@@ -1,5 +1,8 @@
 package io.runflat.storage.history;
 
+import io.runflat.storage.TransactionSpan;
+import io.runflat.storage.EpochHistory;
+import java.util.stream.Stream;
 import static io.runflat.common.Checks.checkFormat;
 import static io.runflat.common.ControlBatches.NO_NUMBER;
 import static io.runflat.common.ControlBatches.NO_OFFSET;
@@ -80,6 +83,18 @@ public final class TransactionTable implements TransactionHistory {
                         results.accept(producer);
                     }
                 })
+                .toList();
+    }
+
+    @Override
+    public List<TransactionSpan> listDivergentTransactions(EpochHistory epochs) {
+        Stream<AbortedTransaction> uncommittedAborts =
+                uncommittedChanges.stream().flatMap(change -> Stream.ofNullable(change.aborted));
+        return Stream.concat(
+                        Stream.concat(abortedIndex.streamEntriesAcrossEpochs(epochs), uncommittedAborts)
+                                .map(entry -> new TransactionSpan(entry.producerId(), entry.firstOffset(), entry.controlOffset())),
+                        listOpenTransactions().stream()
+                                .map(open -> new TransactionSpan(open.producerId(), open.firstOffset(), TransactionSpan.NO_CONTROL_OFFSET)))
                 .toList();
     }
 

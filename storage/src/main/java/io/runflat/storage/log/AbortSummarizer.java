@@ -72,13 +72,15 @@ final class AbortSummarizer {
 
     /**
      * A transaction that crosses the end of a summary stays in the index. So a summary ends before a lost range, and
-     * with its segment, whose successor may be lost later.
+     * with its segment, whose successor may be lost later. It also ends with its leader epoch, for
+     * {@link TransactionTable#listDivergentTransactions}.
      */
     private boolean fitsIntoSummary(WalBackedLog log, OffsetRange range) {
         OffsetRange lost = log.damage.findLostRange(range.startOffset());
         Extent extent = log.state.extents.findExtent(range.startOffset());
         return (lost == null || lost.startOffset() >= range.endOffset())
                 && (extent == null || !extent.isHeld() || extent.endOffset() >= range.endOffset())
+                && !log.getEpochHistory().crossesEpochs(range.startOffset(), range.endOffset() - 1)
                 && log.ranges.estimateBytes(range.startOffset(), range.endOffset()) <= maxSummaryBytes;
     }
 }

@@ -272,9 +272,7 @@ final class WalBackedLog implements PartitionLog {
                 state.getFirstBatchOffset(),
                 Math.min(ranges.findFirstAbsentOffset(), getEndOffset()),
                 state.epochs.listEpochMarkers(Long.MAX_VALUE),
-                getTransactionHistory().listOpenTransactions().stream()
-                        .map(producer -> new OpenTransaction(producer.producerId(), producer.firstOffset()))
-                        .toList());
+                getTransactionHistory().listDivergentTransactions(getEpochHistory()));
     }
 
     @Override
