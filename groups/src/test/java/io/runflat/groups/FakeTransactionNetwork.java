@@ -1,6 +1,5 @@
 package io.runflat.groups;
 
-import org.jspecify.annotations.Nullable;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.ScheduledTask;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Routes requests to the leader of the offsets partition, and stands in for the leaders of all other partitions. */
 final class FakeTransactionNetwork {

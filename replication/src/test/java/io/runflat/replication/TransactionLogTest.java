@@ -1,8 +1,5 @@
 package io.runflat.replication;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.runflat.storage.TransactionSpan;
 import static io.runflat.replication.TestRecordFilter.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +15,7 @@ import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
 import io.runflat.storage.TransactionHistory;
+import io.runflat.storage.TransactionSpan;
 import io.runflat.storage.TransactionalProducer;
 import io.runflat.storage.history.TransactionTable;
 import java.io.IOException;
@@ -25,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compaction, lost ranges and forced elections in logs with transactions, whose batches bypass the admission. */
@@ -304,7 +304,8 @@ class TransactionLogTest {
     /** The first winner has aborted the transaction, and the second is elected before it has that abort batch. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void replicaThatIsForcedToLeadAfterItsRollbackDoesNotTakeATransactionForCommitted(boolean isAbortCommitted) throws IOException {
+    void replicaThatIsForcedToLeadAfterItsRollbackDoesNotTakeATransactionForCommitted(boolean isAbortCommitted)
+            throws IOException {
         long offset = appendRecord(NEW_VALUE);
         cluster.waitForCatchUp(3);
         third.crash();
@@ -361,11 +362,14 @@ class TransactionLogTest {
         cluster.electLeader(3, List.of(3));
         cluster.waitUntil(() -> second.getLog().getEndEpoch() == cluster.leaderEpoch);
 
-        assertThat(third.getLog().getTransactionHistory().listDivergentTransactions(third.getLog().getEpochHistory()))
+        assertThat(third.getLog()
+                        .getTransactionHistory()
+                        .listDivergentTransactions(third.getLog().getEpochHistory()))
                 .extracting(TransactionSpan::firstOffset)
                 .containsExactly(offset);
         assertThat(isAborted(second, offset)).isTrue();
-        assertThat(second.getLog().getTransactionHistory().listOpenTransactions()).isEmpty();
+        assertThat(second.getLog().getTransactionHistory().listOpenTransactions())
+                .isEmpty();
     }
 
     /** The winner has the commit batch, but has not stored that it is committed. */

@@ -11,7 +11,8 @@ import java.util.List;
  *
  * @param firstBatchOffset a batch boundary at or below {@code startOffset}
  * @param contiguousEndOffset the first absent offset, or the end offset
- * @param transactions see {@link TransactionHistory#listDivergentTransactions}. Releases before 0.5.0 neither write nor read them
+ * @param transactions see {@link TransactionHistory#listDivergentTransactions}. Releases before 0.5.0 neither write nor
+ *     read them
  */
 public record LogOutline(
         long startOffset,

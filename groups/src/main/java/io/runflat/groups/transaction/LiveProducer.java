@@ -13,7 +13,6 @@ import io.runflat.groups.log.TransactionChange.TransactionDecided;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -7,11 +7,9 @@ import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.TransactionalCommitRequest;
 import io.runflat.replication.transaction.TransactionRequest.RegisterParticipant;
 import io.runflat.replication.transaction.TransactionResponse;
-import io.runflat.replication.transaction.TransactionResponse.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One TxnOffsetCommit. Its offsets are written once the group's registration is committed. Owned by the event loop of

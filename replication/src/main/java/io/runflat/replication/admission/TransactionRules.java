@@ -3,7 +3,6 @@ package io.runflat.replication.admission;
 import static io.runflat.replication.admission.Decision.LONG_WAIT_MS;
 
 import io.runflat.common.CodeProbes;
-import io.runflat.replication.AppendCallback;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.TransactionalClient;
 import io.runflat.replication.admission.Decision.Reject;
@@ -16,7 +15,6 @@ import io.runflat.replication.transaction.Registration;
 import io.runflat.replication.transaction.Registrations;
 import io.runflat.replication.transaction.TransactionChannel;
 import io.runflat.storage.TransactionalProducer;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Admits a transactional batch only into a transaction that its coordinator will end. */

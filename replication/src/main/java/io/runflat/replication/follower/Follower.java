@@ -1,6 +1,5 @@
 package io.runflat.replication.follower;
 
-import io.runflat.storage.TransactionSpan;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
@@ -21,6 +20,7 @@ import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.OpenTransaction;
 import io.runflat.storage.PartitionLog;
+import io.runflat.storage.TransactionSpan;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -455,7 +455,9 @@ public final class Follower implements LogComparison.Listener {
     private List<OpenTransaction> listReopenedTransactions(long offset) {
         return Stream.concat(
                         Objects.requireNonNull(quarantineCopy).listSplitTransactions().stream(),
-                        leaderTransactions.stream().filter(span -> span.isOpenAt(offset)).map(span -> new OpenTransaction(span.producerId(), span.firstOffset())))
+                        leaderTransactions.stream()
+                                .filter(span -> span.isOpenAt(offset))
+                                .map(span -> new OpenTransaction(span.producerId(), span.firstOffset())))
                 .distinct()
                 .toList();
     }

@@ -3,9 +3,6 @@ package io.runflat.replication.transaction;
 import io.runflat.common.ScheduledTask;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.TransactionalClient;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -8,13 +8,11 @@ import io.runflat.replication.leader.Leader;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.Ticker;
 import io.runflat.replication.transaction.TransactionRequest.RegisterParticipant;
-import io.runflat.replication.transaction.TransactionResponse.Status;
 import io.runflat.storage.TransactionalProducer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Requests and caches the {@link Registration}s of one partition in one leader epoch. */
@@ -30,11 +28,7 @@ public final class Registrations {
 
     private final Map<Registration.Key, Registration> incomplete = new LinkedHashMap<>();
 
-    Registrations(
-            ReplicaState replica,
-            Leader leader,
-            TransactionChannel channel,
-            Runnable resumeBatches) {
+    Registrations(ReplicaState replica, Leader leader, TransactionChannel channel, Runnable resumeBatches) {
         this.replica = replica;
         this.leader = leader;
         this.channel = channel;

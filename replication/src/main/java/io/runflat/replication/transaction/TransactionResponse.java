@@ -3,8 +3,7 @@ package io.runflat.replication.transaction;
 import io.runflat.common.WireTag;
 
 /**
- * @param number the transaction's number with {@code REGISTERED} and the {@code PENDING} of an abort,
- *     and otherwise 0
+ * @param number the transaction's number with {@code REGISTERED} and the {@code PENDING} of an abort, and otherwise 0
  */
 public record TransactionResponse(Status status, long number) {
     public static final TransactionResponse RETRY = new TransactionResponse(Status.RETRY);

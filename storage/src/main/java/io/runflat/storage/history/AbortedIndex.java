@@ -1,15 +1,15 @@
 package io.runflat.storage.history;
 
-import io.runflat.storage.EpochHistory;
-import java.util.stream.Stream;
 import static io.runflat.common.Checks.checkFormat;
 import static io.runflat.storage.history.BinarySearch.findFirstIndex;
 
 import io.runflat.storage.AbortedBatches;
+import io.runflat.storage.EpochHistory;
 import io.runflat.storage.OffsetRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,5 @@
 package io.runflat.storage.history;
 
-import io.runflat.storage.TransactionSpan;
-import io.runflat.storage.EpochHistory;
-import java.util.stream.Stream;
 import static io.runflat.common.Checks.checkFormat;
 import static io.runflat.common.ControlBatches.NO_NUMBER;
 import static io.runflat.common.ControlBatches.NO_OFFSET;
@@ -12,9 +9,11 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.ControlBatches;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.AbortedBatches;
+import io.runflat.storage.EpochHistory;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.OpenTransaction;
 import io.runflat.storage.TransactionHistory;
+import io.runflat.storage.TransactionSpan;
 import io.runflat.storage.TransactionalProducer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,9 +92,11 @@ public final class TransactionTable implements TransactionHistory {
                 uncommittedChanges.stream().flatMap(change -> Stream.ofNullable(change.aborted));
         return Stream.concat(
                         Stream.concat(abortedIndex.streamEntriesAcrossEpochs(epochs), uncommittedAborts)
-                                .map(entry -> new TransactionSpan(entry.producerId(), entry.firstOffset(), entry.controlOffset())),
+                                .map(entry -> new TransactionSpan(
+                                        entry.producerId(), entry.firstOffset(), entry.controlOffset())),
                         listOpenTransactions().stream()
-                                .map(open -> new TransactionSpan(open.producerId(), open.firstOffset(), TransactionSpan.NO_CONTROL_OFFSET)))
+                                .map(open -> new TransactionSpan(
+                                        open.producerId(), open.firstOffset(), TransactionSpan.NO_CONTROL_OFFSET)))
                 .toList();
     }
 
