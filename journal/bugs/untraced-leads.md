@@ -17,7 +17,7 @@ Developers and testers, who are models, saw or suspected these. None has a confi
 | Controllers | A full outage while only a joining voter has the joint entry is untested |
 | | One librdkafka admin client that connected during the formation timed out waiting for a controller |
 | | One restart of 200,000 partitions on a busy machine reached 94% in 90 s, against 77 s for all earlier |
-| Audit log | It omits the fencing of a producer by InitProducerId, the close of an expired session, and probably denials from the Metadata cache |
+| Audit log | It omitted a fencing, an expired session and cached denials, which is [fixed](audit-log-omits-events.md) |
 | Groups | A member with a stored silence may get heartbeat errors while its offsets partition refuses writes |
 | | A silent member never expires if every leadership of its coordinator is shorter than a fifth of its session timeout |
 | Data path | One replay after a backlog of 8 GiB had a tail p99 of up to 3 s for six seconds |

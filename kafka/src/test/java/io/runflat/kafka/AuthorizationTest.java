@@ -99,6 +99,19 @@ class AuthorizationTest {
     }
 
     @Test
+    void auditsEachRepetitionOfADeniedMetadataRequest() {
+        var request = new MetadataRequest.Builder(List.of(TOPIC), false)
+                .build((short) 12)
+                .data();
+        try (AuditRecorder audit = new AuditRecorder()) {
+            client.callApi(request, 12, MetadataResponseData.class);
+            broker.connectClient().callApi(request, 12, MetadataResponseData.class);
+
+            assertThat(audit.listLines()).hasSize(2).allMatch(line -> line.contains("denial") && line.contains(TOPIC));
+        }
+    }
+
+    @Test
     void appendsOnlyToTheAllowedTopicOfARequest() {
         TopicInfo allowed = broker.createTopic("allowed", 1);
         allowOperation("allowed", AclOperation.WRITE);

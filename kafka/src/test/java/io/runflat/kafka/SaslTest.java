@@ -174,6 +174,24 @@ class SaslTest {
     }
 
     @Test
+    void auditsARequestOfAnExpiredSession() {
+        try (TestBroker expiring = createBroker(1_000);
+                AuditRecorder audit = new AuditRecorder()) {
+            TestClient expired = expiring.connectClient();
+            logIn(expired, "admin");
+            expiring.scheduler.runForMs(1_100);
+
+            expired.sendWithoutResponse(METADATA, 12);
+
+            assertThat(expired.isClosedWithin(10)).isTrue();
+            assertThat(audit.listLines())
+                    .singleElement()
+                    .asString()
+                    .contains("denial", "User:admin", "Metadata follows the end of the SASL session");
+        }
+    }
+
+    @Test
     void authenticatingAgainExtendsTheSession() {
         try (TestBroker expiring = createBroker(1_000)) {
             TestClient renewing = expiring.connectClient();

@@ -6,6 +6,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -29,7 +30,6 @@ public final class AuditSelector {
             ApiKeys.SYNC_GROUP,
             ApiKeys.HEARTBEAT,
             ApiKeys.CONSUMER_GROUP_HEARTBEAT,
-            ApiKeys.INIT_PRODUCER_ID,
             ApiKeys.ADD_PARTITIONS_TO_TXN,
             ApiKeys.ADD_OFFSETS_TO_TXN,
             ApiKeys.TXN_OFFSET_COMMIT,
@@ -56,6 +56,10 @@ public final class AuditSelector {
         if (key == ApiKeys.OFFSET_COMMIT) {
             resetGroupDigest = null;
             return false;
+        }
+        if (request instanceof InitProducerIdRequestData init) {
+            // With a transactional ID, it fences that ID's producer and aborts its transaction.
+            return init.transactionalId() != null;
         }
         return key == ApiKeys.LEAVE_GROUP ? !hasJoinedGroup : !EXEMPT_APIS.contains(key);
     }

@@ -18,6 +18,7 @@ public final class AuditedRequest {
     /** After these errors, the change may have been applied. */
     private static final Set<Errors> INDEFINITE_ERRORS = EnumSet.of(
             Errors.REQUEST_TIMED_OUT,
+            Errors.CONCURRENT_TRANSACTIONS,
             Errors.NOT_COORDINATOR,
             Errors.COORDINATOR_NOT_AVAILABLE,
             Errors.UNKNOWN_SERVER_ERROR);

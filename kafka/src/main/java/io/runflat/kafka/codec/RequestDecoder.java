@@ -14,6 +14,7 @@ import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes a frame and selects its handler. */
 public final class RequestDecoder {
@@ -52,18 +53,11 @@ public final class RequestDecoder {
             }
             throw new MalformedDataException("API key " + apiKey + " version " + version + " is not supported");
         }
-        if (api.requiresAuthentication() && !session.isAuthenticated()) {
-            throw new MalformedDataException(api.key().name + " precedes SASL authentication");
-        }
-        if (api.requiresAuthentication() && session.hasExchange()) {
-            throw new MalformedDataException(api.key().name + " interrupts a SASL exchange");
-        }
-        if (api.requiresAuthentication() && session.hasExpired()) {
-            throw new MalformedDataException(api.key().name
-                    + " follows the end of the SASL session, by connections.max.reauth.ms or its token's expiration");
-        }
-        if (api.requiresAuthentication() && session.isRevoked()) {
-            throw new MalformedDataException(api.key().name + " follows the deletion of the session's credential");
+        String sessionProblem = api.requiresAuthentication() ? findSessionProblem(session) : null;
+        if (sessionProblem != null) {
+            String reason = api.key().name + " " + sessionProblem;
+            session.recordRejectedRequest(api.key().name, reason);
+            throw new MalformedDataException(reason);
         }
         if (api.key() != ApiKeys.PRODUCE && frame.readableBytes() > RequestReader.MAX_CONTROL_REQUEST_BYTES) {
             throw new MalformedDataException(api.key().name + " request size " + frame.readableBytes() + " exceeds "
@@ -82,6 +76,19 @@ public final class RequestDecoder {
         }
         return new DecodedRequest(
                 api, header, body, reader.getRecordRanges(), reader.estimateHeapBytes(), reader.getContentBytes());
+    }
+
+    private static @Nullable String findSessionProblem(ClientSession session) {
+        if (!session.isAuthenticated()) {
+            return "precedes SASL authentication";
+        }
+        if (session.hasExchange()) {
+            return "interrupts a SASL exchange";
+        }
+        if (session.hasExpired()) {
+            return "follows the end of the SASL session, by connections.max.reauth.ms or its token's expiration";
+        }
+        return session.isRevoked() ? "follows the deletion of the session's credential" : null;
     }
 
     private static DecodedRequest wrapRawToken(ByteBuf frame, ApiRegistry registry) {

@@ -68,7 +68,10 @@ final class Responder {
      * Replaces the response with a close. Its denials would be wrong for a user who can log in with another credential.
      */
     void recordRevocation() {
-        isRevoked = true;
+        if (!isRevoked) {
+            isRevoked = true;
+            connection.getSession().recordRejectedRequest(queuedResponse.getApiKey().name, REVOCATION_REASON);
+        }
     }
 
     /** Closes the connection if {@code step} throws. */

@@ -149,8 +149,10 @@ public final class MetadataApis implements ApiFamily {
             body = MessageUtil.toByteBufferAccessor(response, context.getVersion())
                     .buffer()
                     .array();
-            // The subject's other sessions share the key.
-            if (!context.getPermissions().isRevoked()) {
+            // The subject's other sessions share the key. A cached denial would be missing from the audit log.
+            if (!context.getPermissions().isRevoked()
+                    && response.topics().stream()
+                            .noneMatch(topic -> topic.errorCode() == Errors.TOPIC_AUTHORIZATION_FAILED.code())) {
                 cache.addBody(image, key, body);
             }
         }

@@ -32,7 +32,7 @@ public record ClientSecurity(
                 config.listeners().getOrDefault(listenerName, SecurityConfig.Listener.ANONYMOUS);
         String host =
                 channel.remoteAddress() instanceof InetSocketAddress address ? formatHost(address.getAddress()) : "";
-        ClientSession session = new ClientSession(this, listener, host, clock);
+        ClientSession session = new ClientSession(this, listener, host, channel.remoteAddress(), clock);
         if (listener.saslMechanisms().isEmpty()) {
             PrincipalMapper mapper = listener.principalMapper();
             String subject = TlsContext.findPeerSubject(channel);

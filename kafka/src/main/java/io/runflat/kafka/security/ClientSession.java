@@ -3,11 +3,13 @@ package io.runflat.kafka.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.runflat.common.Clock;
+import io.runflat.common.audit.AuditLog;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.AclSet;
 import io.runflat.metadata.security.QuotaKey;
 import io.runflat.metadata.security.ScramMechanism;
+import java.net.SocketAddress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,7 @@ public final class ClientSession {
     private final ClientSecurity security;
     private final SecurityConfig.Listener listener;
     private final String host;
+    private final @Nullable SocketAddress address;
     private final Clock clock;
     private final AtomicLong mutedUntilNanos = new AtomicLong(NOT_MUTED);
     private final MuteExemption muteExemption = new MuteExemption();
@@ -67,11 +70,22 @@ public final class ClientSession {
     /** When the deficit that the first Produce request found on its arrival is repaid. */
     private long firstProduceDueNanos = NOT_MUTED;
 
-    ClientSession(ClientSecurity security, SecurityConfig.Listener listener, String host, Clock clock) {
+    ClientSession(
+            ClientSecurity security,
+            SecurityConfig.Listener listener,
+            String host,
+            @Nullable SocketAddress address,
+            Clock clock) {
         this.security = security;
         this.listener = listener;
         this.host = host;
+        this.address = address;
         this.clock = clock;
+    }
+
+    /** Audits a request that closes its connection, because this session is not or no longer authenticated. */
+    public void recordRejectedRequest(String apiName, String reason) {
+        AuditLog.recordRejectedPeer(apiName, findPrincipal(), address, reason);
     }
 
     public SecurityConfig.Limits getLimits() {

@@ -2,6 +2,7 @@ package io.runflat.kafka.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -35,6 +36,14 @@ class AuditSelectorTest {
 
         assertThat(isSelected(commit.setGenerationIdOrMemberEpoch(3))).isFalse();
         assertThat(isSelected(commit.setGenerationIdOrMemberEpoch(-1))).isTrue();
+    }
+
+    @Test
+    void selectsAnInitializationOnlyWithATransactionalId() {
+        assertThat(isSelected(new InitProducerIdRequestData().setTransactionalId(null)))
+                .isFalse();
+        assertThat(isSelected(new InitProducerIdRequestData().setTransactionalId("payments")))
+                .isTrue();
     }
 
     private boolean isSelected(ApiMessage request) {
