@@ -121,6 +121,9 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
     /** Separate, so that heartbeats evict no offset. */
     private final ChangeHistory memberHistory = new ChangeHistory();
 
+    /** The last offsets of each producer without KIP-890. Separate, so that plain commits evict none. */
+    private final ChangeHistory producerHistory = new ChangeHistory();
+
     /** By connection ID: a held write, and the writes behind it. */
     private final Map<Long, Queue<QueuedWrite>> queues = new HashMap<>();
 
@@ -176,7 +179,7 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
                     origin.arrival().latestNanos(),
                     getHistoryCapacity());
             if (runningWrite.producerResourceId() != null) {
-                history.recordChange(
+                producerHistory.recordChange(
                         List.of(runningWrite.producerResourceId()),
                         origin.connectionId(),
                         origin.arrival().latestNanos(),
@@ -303,10 +306,10 @@ final class LateCommitFilter implements LogReplayer.Listener<GroupChange> {
         if (resourceId == null) {
             return false;
         }
-        long changeNanos = history.getChangeTimeNanos(resourceId);
+        long changeNanos = producerHistory.getChangeTimeNanos(resourceId);
         return changeNanos > write.origin().getIdleStartNanos()
                 && changeNanos
-                        != history.getOwnChangeTimeNanos(
+                        != producerHistory.getOwnChangeTimeNanos(
                                 resourceId, write.origin().connectionId());
     }
 

@@ -28,6 +28,7 @@ final class TestProducer {
     static final int TIMEOUT_MS = 60_000;
 
     ProducerEpoch epoch = ProducerEpoch.NONE;
+    boolean isRepeatable = true;
     String transactionalId = TRANSACTIONAL_ID;
     int timeoutMs = TIMEOUT_MS;
 
@@ -128,7 +129,7 @@ final class TestProducer {
     CompletableFuture<ItemErrors<PartitionId>> startOffsetCommit(CommitRequest commit) {
         return startCall(callback -> getCoordinators()
                 .commitOffsets(
-                        new TransactionalCommitRequest(transactionalId, epoch, isV2, /* isRepeatable= */ true, commit),
+                        new TransactionalCommitRequest(transactionalId, epoch, isV2, isRepeatable, commit),
                         getOrigin(),
                         callback));
     }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.PartitionId;
 import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.coordinator.CoordinatorError;
+import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.GroupOffsets;
 import io.runflat.groups.model.MemberIdentity;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionalOffsetsTest {
@@ -38,14 +40,21 @@ class TransactionalOffsetsTest {
         assertThat(fetchStableOffset(ORDERS_0)).isEqualTo(6);
     }
 
-    @Test
-    void delayedCommitOnAnOpenConnectionDoesNotJoinTheNextTransactionOfItsEpoch() {
+    /** The offsets of the deleted groups exceed the history of plain commits. */
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 0", "false, 4000"})
+    void delayedCommitOnAnOpenConnectionDoesNotJoinTheNextTransactionOfItsEpoch(
+            boolean isRepeatable, int deletedGroupCount) {
         TestProducer producer = TestProducer.startProducer(cluster, false);
+        producer.isRepeatable = isRepeatable;
         long acceptNanos = cluster.createOrigin().readTimeNanos();
         cluster.runForMs(100);
         assertThat(producer.sendOffset(ORDERS_0, 5)).isEqualTo(NONE);
         assertThat(producer.endTransaction(true)).isEqualTo(NONE);
         assertThat(producer.sendOffset(ORDERS_0, 6)).isEqualTo(NONE);
+        for (int index = 0; index < deletedGroupCount; index++) {
+            createAndDeleteGroup("group-" + index);
+        }
 
         RequestOrigin current = cluster.createOrigin();
         long nowNanos = current.readTimeNanos();
@@ -194,6 +203,15 @@ class TransactionalOffsetsTest {
 
     private static CoordinatorError sendOffset(TestProducer producer, MemberIdentity member, int generation) {
         return producer.sendOffsets(GroupCluster.createCommit(member, generation, ORDERS_0, 1));
+    }
+
+    private void createAndDeleteGroup(String groupId) {
+        var offsets =
+                GroupCluster.createCommit(MemberIdentity.NONE, -1, ORDERS_0, 1).offsets();
+        cluster.awaitResult(cluster.startCommit(new CommitRequest(groupId, MemberIdentity.NONE, -1, -1, offsets)));
+        CoordinatorError error =
+                cluster.runCall(callback -> cluster.getLeader().deleteGroup(groupId, cluster.createOrigin(), callback));
+        assertThat(error).isEqualTo(NONE);
     }
 
     private PartitionId getOffsetsPartition() {

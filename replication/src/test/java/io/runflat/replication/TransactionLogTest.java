@@ -354,7 +354,9 @@ class TransactionLogTest {
         cluster.waitForCatchUp(3);
         third.crash();
         cluster.commitIsr(1, 2);
-        cluster.commitValues(FILLER);
+        // The rollback of this transaction removes the producer's state.
+        appendRecord(OLD_VALUE);
+        endTransaction(true);
         first.crash();
 
         third.start();

@@ -31,7 +31,7 @@ record AddOperation(ProducerEpoch producer, List<PartitionId> participants, Requ
                 return new AwaitDelivery<>();
             }
             if (!participants.isEmpty()) {
-                activity.recordRegistration(stored, origin);
+                activity.starts.recordRegistration(stored, origin);
             }
             return new Respond<>(CoordinatorError.NONE);
         }

@@ -36,7 +36,7 @@ final class EndOperation implements Operation<TransactionResult> {
         boolean isCurrent = producer.equals(stored.getCurrentEpoch());
         boolean mayDecide = isCurrent && (writtenNumber == NOT_WRITTEN || writtenNumber == stored.getNumber());
         if (mayDecide && stored.isOngoing()) {
-            if (stored.hasEndedInEpoch() && !activity.followsStart(stored, origin)) {
+            if (stored.hasEndedInEpoch() && !activity.starts.followsStart(stored, origin)) {
                 CodeProbes.recordHit("groups.transaction_ambiguous_end_rejected");
                 return rejectRequest(CoordinatorError.NETWORK_EXCEPTION);
             }

@@ -1,7 +1,6 @@
 package io.runflat.groups.transaction;
 
 import io.runflat.common.ClusterTime;
-import io.runflat.control.protocol.RequestOrigin;
 import io.runflat.groups.log.StoredProducer;
 import java.util.concurrent.TimeUnit;
 
@@ -12,36 +11,12 @@ final class ProducerActivity {
 
     final TransactionContext context;
     final DecisionDelivery delivery;
-    private final TransactionStarts starts;
-    private long registrationNumber;
-    private long registrationConnectionId;
-    private long registrationNanos;
+    final TransactionStarts starts;
 
     ProducerActivity(TransactionContext context, TransactionStarts starts, DecisionDelivery delivery) {
         this.context = context;
         this.starts = starts;
         this.delivery = delivery;
-    }
-
-    /** Records that the connection's client waits for the addition of a participant to the ongoing transaction. */
-    void recordRegistration(StoredProducer stored, RequestOrigin origin) {
-        registrationNumber = stored.getNumber();
-        registrationConnectionId = origin.connectionId();
-        registrationNanos = origin.arrival().latestNanos();
-    }
-
-    /**
-     * Returns whether a request cannot have been sent for an earlier transaction: its connection has added a
-     * participant to the ongoing one, or is newer than its start. A client that has added one on another connection
-     * since the request may have been sent has abandoned it, even if this connection is still open.
-     */
-    boolean followsStart(StoredProducer stored, RequestOrigin origin) {
-        boolean isRegistered = registrationNumber == stored.getNumber();
-        if (isRegistered && registrationConnectionId == origin.connectionId()) {
-            return true;
-        }
-        boolean isOvertaken = isRegistered && registrationNanos - origin.getIdleStartNanos() > 0;
-        return !isOvertaken && origin.minSendTimeNanos() - starts.getStartNanos(stored) > 0;
     }
 
     /** Returns the time until the timeout of the ongoing transaction. Both ages are lower bounds. */

@@ -17,9 +17,9 @@ public final class MetadataBarrier {
 
     private static final short KAFKAJS_METADATA_VERSION = 6;
 
-    /** The software of a connection that has not sent ApiVersions. */
+    /** The software of a connection that has not sent ApiVersions, or no known name in it. */
     private static final Set<ClientSoftware> UNIDENTIFIED_SOFTWARE =
-            EnumSet.of(ClientSoftware.OTHER, ClientSoftware.LIKE_KAFKA_PYTHON);
+            EnumSet.of(ClientSoftware.OTHER, ClientSoftware.OTHER_NAMED, ClientSoftware.LIKE_KAFKA_PYTHON);
 
     /**
      * A leader confirms its leadership for these itself, and rejects with an error that makes every client refresh its

@@ -166,7 +166,7 @@ public final class MetadataRefreshTrigger {
         return switch (ClientSoftware.getSoftware(connection.getChannel())) {
             case JAVA -> hasFetched;
             case LIBRDKAFKA -> (hasFetched || hasProduced) && !connection.hasProducedWithoutAcks();
-            case KAFKA_PYTHON, LIKE_KAFKA_PYTHON, KAFKAJS, FRANZ_GO, OTHER -> false;
+            case KAFKA_PYTHON, LIKE_KAFKA_PYTHON, KAFKAJS, FRANZ_GO, OTHER_NAMED, OTHER -> false;
         };
     }
 

@@ -139,7 +139,7 @@ final class GroupAdminApis implements ApiFamily {
             // Keeps duplicates, and refreshes its broker list before each listing.
             case KAFKAJS -> ListingRequest.Scope.LED_PARTITIONS;
             // A cached broker list can lack the current coordinator.
-            case LIBRDKAFKA, KAFKA_PYTHON, LIKE_KAFKA_PYTHON, FRANZ_GO, OTHER ->
+            case LIBRDKAFKA, KAFKA_PYTHON, LIKE_KAFKA_PYTHON, FRANZ_GO, OTHER_NAMED, OTHER ->
                 ListingRequest.Scope.PREVIOUS_PARTITIONS;
         };
     }

@@ -23,6 +23,8 @@ public enum ClientSoftware {
      */
     KAFKAJS,
     FRANZ_GO,
+    /** Has sent a software name that no other constant has, as Sarama or a wrapper of librdkafka does. */
+    OTHER_NAMED,
     OTHER;
 
     private static final AttributeKey<ClientSoftware> KEY = AttributeKey.valueOf(ClientSoftware.class, "software");
@@ -59,7 +61,7 @@ public enum ClientSoftware {
      */
     public static ClientSoftware getSoftware(Channel channel, String clientId) {
         ClientSoftware software = getSoftware(channel);
-        if (software != OTHER && software != KAFKAJS && software != LIKE_KAFKA_PYTHON) {
+        if (software != OTHER && software != OTHER_NAMED && software != KAFKAJS && software != LIKE_KAFKA_PYTHON) {
             return software;
         }
         if (clientId.startsWith("kafka-python")) {
@@ -98,11 +100,12 @@ public enum ClientSoftware {
     }
 
     /**
-     * Returns whether the client is known to repeat an EndTxn or TxnOffsetCommit after a disconnect. KafkaJS does not,
-     * and is {@link #OTHER} on most of its connections. kafka-python drops the request if the coordinator is the same.
+     * Returns whether the client must repeat an EndTxn or TxnOffsetCommit after a disconnect. Only the connections that
+     * may be of KafkaJS or kafka-python are exempt. KafkaJS repeats neither, and is {@link #OTHER} on most of them.
+     * kafka-python drops the request if the coordinator is the same.
      */
     public boolean repeatsTransactionRequests() {
-        return this == JAVA || this == LIBRDKAFKA || this == FRANZ_GO;
+        return this != OTHER && this != KAFKAJS && this != KAFKA_PYTHON && this != LIKE_KAFKA_PYTHON;
     }
 
     /** kafka-python 2.3 blocks for good after any error in a TxnOffsetCommit response. */
@@ -116,7 +119,9 @@ public enum ClientSoftware {
             case "kafka-python" -> KAFKA_PYTHON;
             case "kgo" -> FRANZ_GO;
             default ->
-                softwareName.contains("rdkafka") || softwareName.startsWith("confluent-kafka") ? LIBRDKAFKA : OTHER;
+                softwareName.contains("rdkafka") || softwareName.startsWith("confluent-kafka")
+                        ? LIBRDKAFKA
+                        : OTHER_NAMED;
         };
     }
 }

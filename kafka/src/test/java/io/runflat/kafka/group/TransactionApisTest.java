@@ -83,7 +83,10 @@ class TransactionApisTest {
         assertThat(commitOffset(version)).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
     }
 
-    /** The transaction has started on another coordinator while the connections were idle. */
+    /**
+     * A protocol limit. The transaction has started on another coordinator while the connections were idle, so the
+     * broker has the same input if the requests are delayed ones of the first transaction.
+     */
     @ParameterizedTest
     @EnumSource(names = {"KAFKAJS", "OTHER", "KAFKA_PYTHON", "LIKE_KAFKA_PYTHON"})
     void clientWithoutRetriesCommitsOnAnIdleConnectionOnceItIsConfirmed(ClientSoftware software) {
@@ -94,6 +97,20 @@ class TransactionApisTest {
         client = offsetConnection;
         assertThat(commitOffset(1)).isEqualTo(Errors.NONE);
         client = endConnection;
+        assertThat(commitTransaction(1).errorCode()).isZero();
+        assertThat(describeTransaction(ID).transactionState()).endsWith("Commit");
+    }
+
+    /** The idle connection is newer than the producer's last request on another one, so it has no abandoned request. */
+    @ParameterizedTest
+    @EnumSource(names = {"KAFKAJS", "OTHER", "KAFKA_PYTHON", "LIKE_KAFKA_PYTHON"})
+    void clientWithoutRetriesCommitsAfterAReconnectToTheSameCoordinator(ClientSoftware software) {
+        client.software = software;
+        startSecondTransaction();
+        client = createConnection(software);
+        cluster.runForMs(1_000);
+
+        assertThat(commitOffset(1)).isEqualTo(Errors.NONE);
         assertThat(commitTransaction(1).errorCode()).isZero();
         assertThat(describeTransaction(ID).transactionState()).endsWith("Commit");
     }
@@ -115,9 +132,23 @@ class TransactionApisTest {
     @ParameterizedTest
     @EnumSource
     void delayedRequestsOfAnyClientStayOutOfTheNextTransaction(ClientSoftware software) {
+        assertDelayedRequestsAreRejected(software, () -> {});
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void delayedRequestsStayOutOfATransactionThatHasReturnedToItsCoordinator(ClientSoftware software) {
+        assertDelayedRequestsAreRejected(software, () -> {
+            cluster.moveCoordinator(1);
+            cluster.moveCoordinator(0);
+        });
+    }
+
+    private void assertDelayedRequestsAreRejected(ClientSoftware software, Runnable fault) {
         WireClient offsetConnection = createConnection(software);
         WireClient endConnection = createConnection(software);
         startSecondTransaction();
+        fault.run();
 
         client = offsetConnection;
         assertThatThrownBy(() -> commitOffset(1)).hasStackTraceContaining("an earlier transaction");
@@ -139,9 +170,9 @@ class TransactionApisTest {
         assertThat(fetchOffsets(false, 4).errorCode()).isZero();
     }
 
-    /** librdkafka can keep the connection open after a timeout, so a confirmation would prove nothing. */
+    /** librdkafka, under any name, can keep the connection open after a timeout, so a confirmation proves nothing. */
     @ParameterizedTest
-    @CsvSource({"OTHER, true", "LIBRDKAFKA, false"})
+    @CsvSource({"OTHER, true", "LIBRDKAFKA, false", "OTHER_NAMED, false"})
     void delayedRequestsStayOutOfTheNextTransaction(ClientSoftware software, boolean closes) {
         WireClient offsetConnection = createConnection(software);
         WireClient endConnection = createConnection(software);
