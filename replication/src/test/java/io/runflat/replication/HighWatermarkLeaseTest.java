@@ -69,6 +69,20 @@ class HighWatermarkLeaseTest {
         assertThat(waitForMarkerCommit()).isLessThan(20);
     }
 
+    /** A reassignment removes the replica of the previous leader, which therefore never subscribes. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 8, 13})
+    void successorWaitsOnlyUntilARemovedLeaderHasResigned(int resignationDelayMs) {
+        cluster.replicas = List.of(2, 3);
+        startElection(2, List.of(2, 3), 2, 3);
+        cluster.scheduler.runForMs(resignationDelayMs);
+        assertThat(cluster.getBroker(2).getPartition().isEpochMarkerCommitted()).isFalse();
+
+        cluster.sendImage(1);
+
+        assertThat(waitForMarkerCommit()).isLessThan(8);
+    }
+
     private void startElection(int leaderId, List<Integer> isr, int... informedBrokerIds) {
         cluster.leader = leaderId;
         cluster.leaderEpoch++;

@@ -20,7 +20,6 @@ import io.runflat.replication.protocol.ForwardingMessages.Probe;
 import io.runflat.replication.protocol.ForwardingMessages.Response;
 import io.runflat.replication.protocol.ForwardingMessages.Result;
 import io.runflat.replication.protocol.ForwardingMessages.Status;
-import io.runflat.replication.state.ShardContext;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.ProtocolVersions;
@@ -73,8 +72,7 @@ public final class ForwardingService implements ConnectionListener {
                         flush.requestId(),
                         () -> createResult(flush.requestId(), true));
             case Preparation preparation -> prepareReplica(preparation);
-            case HistoryQuery query ->
-                respondAfter(() -> !isLeading(query), query.requestId(), () -> createHistory(query));
+            case HistoryQuery query -> respondToQuery(query);
             case Response response -> throw new MalformedDataException(response + " is not a request");
         }
     }
@@ -102,24 +100,12 @@ public final class ForwardingService implements ConnectionListener {
     }
 
     /** Repeats {@code isReady} at each tick. The request is rejected at a timeout. */
-    private void respondAfter(BooleanSupplier isReady, long requestId, Supplier<Response> createResponse) {
-        ShardContext context = forwarder.getShard();
-        long deadlineMs = context.getTimeMs() + Decision.LONG_WAIT_MS;
-        BooleanSupplier isWaiting = () -> {
-            if (closed) {
-                return false;
-            } else if (isReady.getAsBoolean()) {
-                sendMessage(createResponse.get());
-            } else if (context.getTimeMs() >= deadlineMs) {
-                sendMessage(createResult(requestId, false));
-            } else {
-                return true;
-            }
-            return false;
-        };
-        if (isWaiting.getAsBoolean()) {
-            context.getTicker().createTask(isWaiting).activate();
+    private DeferredResponse respondAfter(BooleanSupplier isReady, long requestId, Supplier<Response> createResponse) {
+        DeferredResponse response = new DeferredResponse(isReady, requestId, createResponse);
+        if (response.pollReadiness()) {
+            forwarder.getShard().getTicker().createTask(response::pollReadiness).activate();
         }
+        return response;
     }
 
     private static Result createResult(long requestId, boolean isCompleted) {
@@ -139,10 +125,22 @@ public final class ForwardingService implements ConnectionListener {
                 () -> createResult(request.requestId(), succession.isPreparedFor(request.partitionEpoch())));
     }
 
+    /** The successor's first commit may wait for the response, so the resignation sends it without a tick. */
+    private void respondToQuery(HistoryQuery query) {
+        DeferredResponse response =
+                respondAfter(() -> findLeadingIngress(query) == null, query.requestId(), () -> createHistory(query));
+        Ingress ingress = findLeadingIngress(query);
+        if (ingress != null) {
+            ingress.runAfterResignation(response::pollReadiness);
+        }
+    }
+
     /** A leader can still fence a broker. */
-    private boolean isLeading(HistoryQuery query) {
+    private @Nullable Ingress findLeadingIngress(HistoryQuery query) {
         Ingress ingress = forwarder.getIngresses().findIngress(query.partitionId());
-        return ingress != null && ingress.isLeading() && ingress.getLastLeaderEpoch() == query.leaderEpoch();
+        return ingress != null && ingress.isLeading() && ingress.getLastLeaderEpoch() == query.leaderEpoch()
+                ? ingress
+                : null;
     }
 
     private Response createHistory(HistoryQuery query) {
@@ -173,6 +171,33 @@ public final class ForwardingService implements ConnectionListener {
             callback.failAppend(PartitionError.NOT_LEADER_OR_FOLLOWER);
         } else {
             partition.append(callback.createRequest(batch), callback);
+        }
+    }
+
+    private final class DeferredResponse {
+        private final BooleanSupplier isReady;
+        private final long requestId;
+        private final Supplier<Response> createResponse;
+        private final long deadlineMs = forwarder.getShard().getTimeMs() + Decision.LONG_WAIT_MS;
+        private boolean isSent;
+
+        DeferredResponse(BooleanSupplier isReady, long requestId, Supplier<Response> createResponse) {
+            this.isReady = isReady;
+            this.requestId = requestId;
+            this.createResponse = createResponse;
+        }
+
+        /** Sends the response if it is due. Returns whether it must be called again. */
+        boolean pollReadiness() {
+            if (closed || isSent) {
+                return false;
+            }
+            boolean isComplete = isReady.getAsBoolean();
+            isSent = isComplete || forwarder.getShard().getTimeMs() >= deadlineMs;
+            if (isSent) {
+                sendMessage(isComplete ? createResponse.get() : createResult(requestId, false));
+            }
+            return !isSent;
         }
     }
 }

@@ -34,6 +34,8 @@ final class Ingress {
 
     private long resignationTimeMs = LEADING;
 
+    private @Nullable Runnable resignationTask;
+
     /** Null from an election until the predecessor has answered. */
     private @Nullable FormerLeaders formerLeaders;
 
@@ -150,6 +152,15 @@ final class Ingress {
         resignationTimeMs = getNowMs();
         setOwnExpiry(resignationTimeMs + FormerLeaders.RETENTION_MS);
         recordOutageEnd();
+        if (resignationTask != null) {
+            shard.getLoop().execute(resignationTask);
+            resignationTask = null;
+        }
+    }
+
+    /** {@code task} runs once after the next resignation, and replaces an earlier one. */
+    void runAfterResignation(Runnable task) {
+        resignationTask = task;
     }
 
     void recordOutageEnd() {

@@ -192,6 +192,7 @@ final class Succession {
                     if (response instanceof History history) {
                         CodeProbes.recordHit("replication.former_leaders_inherited");
                         inherited = history.formerLeaders();
+                        replica.recordResignation(queriedEpoch);
                         if (wasPrepared && history.preparedSuccessorId() == shard.getBrokerId()) {
                             ingress.markElectionAnnounced();
                         }

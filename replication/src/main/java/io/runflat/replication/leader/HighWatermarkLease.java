@@ -30,7 +30,7 @@ final class HighWatermarkLease {
     private boolean waitStarted;
     private boolean waitEnded;
 
-    /** Call it before the epoch marker is appended. */
+    /** Call it before the epoch marker is appended. {@code onWaitEnded} runs whenever the wait may have ended. */
     HighWatermarkLease(ReplicaState replica, ReplicaSet replicaSet, Runnable onWaitEnded) {
         this.replica = replica;
         this.replicaSet = replicaSet;
@@ -61,7 +61,9 @@ final class HighWatermarkLease {
         if (!waitStarted) {
             CodeProbes.recordHit("replication.earlier_lease_awaited");
             waitStarted = true;
+            replica.addListener(onWaitEnded);
             replica.getShard().getLoop().scheduleNanos(WAIT_NANOS, () -> {
+                replica.removeListener(onWaitEnded);
                 waitEnded = true;
                 onWaitEnded.run();
             });
@@ -69,7 +71,11 @@ final class HighWatermarkLease {
         return false;
     }
 
+    /** A predecessor whose replica is removed, or whose disk is degraded, does not subscribe. */
     private boolean hasPredecessorResigned() {
+        if (replica.hasResigned(replica.getInfo().leaderEpoch() - 1)) {
+            return true;
+        }
         ReplicaProgress predecessor = replicaSet.findReplica(replica.getPreviousLeaderId());
         return predecessor != null
                 && (predecessor.subscription != null

@@ -38,6 +38,7 @@ public final class ReplicaState {
     private PartitionInfo info;
     private boolean wasInIsr;
     private int previousLeaderId = PartitionInfo.NO_BROKER;
+    private int resignedEpoch = Integer.MIN_VALUE;
     private long leaderHighWatermark;
     private @Nullable LogPosition firstLeaderPosition;
     /** The forced election for which {@link #commonPrefixEndOffset} holds. */
@@ -191,6 +192,17 @@ public final class ReplicaState {
     /** The leader of the epoch directly before the current one, or {@link PartitionInfo#NO_BROKER} if unknown. */
     public int getPreviousLeaderId() {
         return previousLeaderId;
+    }
+
+    /** The leader of {@code leaderEpoch} has told this replica that it no longer leads. */
+    public void recordResignation(int leaderEpoch) {
+        resignedEpoch = leaderEpoch;
+        notifyListeners();
+    }
+
+    /** Returns whether {@code leaderEpoch} is that of the last {@link #recordResignation}. */
+    public boolean hasResigned(int leaderEpoch) {
+        return resignedEpoch == leaderEpoch;
     }
 
     public StaleReaders getStaleReaders() {
