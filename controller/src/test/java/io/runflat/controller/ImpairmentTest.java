@@ -116,35 +116,6 @@ class ImpairmentTest {
     }
 
     @Test
-    void thirdSlowBrokerWaitsForATokenAlthoughTheOthersHaveRecovered() {
-        startCluster(4);
-        for (int brokerId : List.of(1, 2)) {
-            slowDown(brokerId, 40, 0);
-            cluster.waitUntil(() -> getImpairments().containsKey(brokerId), DETECTION_MS);
-            cluster.network.clearSlowdowns();
-            cluster.waitUntil(() -> getImpairments().isEmpty(), 30_000);
-        }
-        slowDown(3, 40, 0);
-        assertImpairmentsStay(550_000);
-        cluster.waitUntil(() -> getImpairments().equals(Map.of(3, SLOW_NETWORK)), 10_000);
-    }
-
-    @Test
-    void slightOutliersLeaveTheThirdTokenForASevereOne() {
-        startCluster(30);
-        for (int round = 0; round < 10; round++) {
-            List.of(10, 16, 22).forEach(brokerId -> pauseBroker(brokerId, 100));
-            cluster.scheduler.runForMs(700);
-        }
-        assertThat(getImpairments()).hasSize(2);
-
-        slowDown(1, 40, 0);
-
-        cluster.waitUntil(() -> cluster.getPartition(partitionId).leader() != 1, DETECTION_MS);
-        assertThat(getImpairments()).hasSize(3).containsKey(1);
-    }
-
-    @Test
     void demotesOnlyAboveTheConfiguredMinimumDelay() {
         startCluster(4);
         var change = new AlterTopicConfigsRequest.Change(

@@ -7,6 +7,7 @@ import io.runflat.controller.partition.PartitionControl;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.Impairment;
 import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionInfo;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -100,10 +101,7 @@ final class ImpairmentControl {
             LeaderReceivers receivers = new LeaderReceivers(reports, state.getPartitionCount());
             for (BrokerInfo broker : listUnfencedBrokers()) {
                 if (broker.isSlow()) {
-                    int retainedCount = partitions.handOverLeaderships(
-                            broker.id(),
-                            candidateIds ->
-                                    receivers.selectReceiver(candidateIds, id -> delays.isMuchFaster(id, broker.id())));
+                    int retainedCount = handOverLeaderships(broker, receivers, delays);
                     if (hasDemoted && retainedCount > 0) {
                         LOG.warn(
                                 "Slow broker {} still leads {} partitions, which have no faster ISR member with spare CPU",
@@ -113,6 +111,17 @@ final class ImpairmentControl {
                 }
             }
         }
+    }
+
+    /** Returns how many leaderships stay with {@code slowBroker}. */
+    private int handOverLeaderships(BrokerInfo slowBroker, LeaderReceivers receivers, LinkDelays delays) {
+        return partitions.handOverLeaderships(slowBroker.id(), candidateIds -> {
+            int receiverId = receivers.selectReceiver(candidateIds, id -> delays.isMuchFaster(id, slowBroker.id()));
+            if (receiverId != PartitionInfo.NO_BROKER) {
+                slowBrokers.recordHandover(slowBroker, state.getBroker(receiverId));
+            }
+            return receiverId;
+        });
     }
 
     /** Replaces the broker's impairment by that of {@link #slowBrokers}, which may be none. */

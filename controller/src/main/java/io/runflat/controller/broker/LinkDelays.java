@@ -4,7 +4,6 @@ import io.runflat.control.protocol.HealthReport;
 import io.runflat.control.protocol.HealthReport.LateTime;
 import io.runflat.controller.partition.BrokerLink;
 import io.runflat.metadata.Impairment;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.ToIntFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +31,8 @@ final class LinkDelays {
     record Outlier(int brokerId, Impairment cause, int lateMs, int usualLateMs) {}
 
     private final SortedMap<Integer, HealthReport> reports;
-    private final Map<Integer, List<LateTime>> lateTimesByBroker = new HashMap<>();
+    private final Map<Integer, Map<Integer, LateTime>> lateTimesByBroker = new HashMap<>();
+    private final Map<Integer, Integer> medianLateMsByBroker = new HashMap<>();
     private final int[] sortedTotalsMs;
 
     LinkDelays(SortedMap<Integer, HealthReport> reports) {
@@ -45,10 +44,16 @@ final class LinkDelays {
                         BrokerLink.create(brokerId, peer.brokerId()), peer.lateTime(), LateTime::computeMaximum);
             }
         }));
-        lateTimes.forEach((link, lateTime) -> Stream.of(link.lowerId(), link.higherId())
-                .forEach(brokerId -> lateTimesByBroker
-                        .computeIfAbsent(brokerId, _ -> new ArrayList<>())
-                        .add(lateTime)));
+        lateTimes.forEach((link, lateTime) -> {
+            lateTimesByBroker
+                    .computeIfAbsent(link.lowerId(), _ -> new HashMap<>())
+                    .put(link.higherId(), lateTime);
+            lateTimesByBroker
+                    .computeIfAbsent(link.higherId(), _ -> new HashMap<>())
+                    .put(link.lowerId(), lateTime);
+        });
+        lateTimesByBroker.forEach(
+                (brokerId, links) -> medianLateMsByBroker.put(brokerId, computeMedianLateMs(links.values())));
         this.sortedTotalsMs = sortValues(lateTimes.values(), LateTime::totalMs);
     }
 
@@ -78,9 +83,19 @@ final class LinkDelays {
         return reports.containsKey(brokerId) && OUTLIER_FACTOR * computeLateMs(brokerId) < computeLateMs(slowId);
     }
 
-    /** Returns the lower median, so more than half of the broker's links are at least as late. */
+    /** A slower peer explains the delay of its link, so a broker between several such peers does not look slow. */
     private int computeLateMs(int brokerId) {
-        int[] valuesMs = sortValues(getLateTimes(brokerId), LateTime::repeatedMs);
+        int medianMs = medianLateMsByBroker.getOrDefault(brokerId, 0);
+        List<LateTime> ownLateTimes = lateTimesByBroker.getOrDefault(brokerId, Map.of()).entrySet().stream()
+                .filter(link -> medianLateMsByBroker.getOrDefault(link.getKey(), 0) <= medianMs)
+                .map(Map.Entry::getValue)
+                .toList();
+        return ownLateTimes.isEmpty() ? medianMs : Math.min(medianMs, computeMedianLateMs(ownLateTimes));
+    }
+
+    /** Returns the lower median, so more than half of the links are at least as late. */
+    private static int computeMedianLateMs(Collection<LateTime> lateTimes) {
+        int[] valuesMs = sortValues(lateTimes, LateTime::repeatedMs);
         return valuesMs.length == 0 ? 0 : valuesMs[(valuesMs.length - 1) / 2];
     }
 
@@ -123,8 +138,8 @@ final class LinkDelays {
         return Objects.requireNonNull(reports.get(brokerId));
     }
 
-    private List<LateTime> getLateTimes(int brokerId) {
-        return lateTimesByBroker.getOrDefault(brokerId, List.of());
+    private Collection<LateTime> getLateTimes(int brokerId) {
+        return lateTimesByBroker.getOrDefault(brokerId, Map.of()).values();
     }
 
     private static int[] sortValues(Collection<LateTime> lateTimes, ToIntFunction<LateTime> getValue) {

@@ -16,8 +16,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which outliers are demoted as slow. Each holds one of a few tokens for {@link #TOKEN_PERIOD_MS}, even if it
- * recovers earlier, so no signal can rotate the leaderships through the cluster.
+ * Decides which outliers are demoted as slow: the slowest ones, up to a limit that bounds the leaderships of the
+ * others.
+ *
+ * <p>Load can cause a delay too, which then follows the leaderships. So a broker that becomes an outlier just after it
+ * has received some from a slow broker is a <em>secondary</em> outlier. Each slow broker causes at most one secondary
+ * demotion in {@link #SECONDARY_INTERVAL_MS}, and that one causes none.
  */
 final class SlowBrokers {
     private static final Logger LOG = LoggerFactory.getLogger(SlowBrokers.class);
@@ -27,26 +31,52 @@ final class SlowBrokers {
 
     private static final long HEALTHY_PERIOD_MS = 20_000;
     private static final int MAX_BACKOFF_FACTOR = 32;
-    private static final long TOKEN_PERIOD_MS = 600_000;
-    private static final int BROKERS_PER_TOKEN = 10;
+    private static final long FLAPPING_WINDOW_MS = 600_000;
+    private static final long SECONDARY_INTERVAL_MS = 600_000;
+    private static final int BROKERS_PER_DEMOTION = 10;
 
-    /** One needless demotion leaves a token for a fault. */
-    private static final int MIN_TOKEN_COUNT = 2;
+    /** One needless demotion leaves room for a fault. */
+    private static final int MIN_DEMOTION_LIMIT = 2;
 
-    /**
-     * The tokens beyond {@link #MIN_TOKEN_COUNT} need this late time. A large cluster on shared hosts always has slight
-     * outliers, which would take every token, although each of them delays only a small share of all records.
-     */
-    private static final long SEVERE_LATE_MS = HealthReport.WINDOW_MS / 4;
+    /** At the limit, an outlier replaces a demoted broker if its late share is this many times as high. */
+    private static final int REPLACEMENT_FACTOR = 2;
+
+    /** Of a demoted broker's late share. Its delay may have ended only because it has no leaderships. */
+    private static final long HALF_LIFE_MS = 3_000;
+
+    /** Covers the return of the leaderships to a restored broker, and the end of their receivers' late time. */
+    private static final long RETURN_TIMEOUT_MS = 6_000;
 
     private static final class BrokerState {
-        private final FlappingBackoff backoff = new FlappingBackoff(MAX_BACKOFF_FACTOR, TOKEN_PERIOD_MS);
+        private final int brokerId;
+        private final FlappingBackoff healthyPeriodBackoff =
+                new FlappingBackoff(MAX_BACKOFF_FACTOR, FLAPPING_WINDOW_MS);
+
+        /** Grows only if the delay returns with the leaderships, so such brokers do not replace each other in turn. */
+        private final FlappingBackoff halfLifeBackoff = new FlappingBackoff(MAX_BACKOFF_FACTOR, HealthReport.WINDOW_MS);
+
         private long epoch = -1;
         private @Nullable Impairment cause;
+        private long lastDemotedTimeMs;
         private long outlierMs;
         private long healthyMs;
-        private long tokenExpiryMs;
+        private int initialLateMs;
+
+        /** The share of the time in which its links are late. While it is demoted, the decaying maximum of that. */
+        private double lateShare;
+
+        /** The slow broker whose leaderships explain a delay of this one until {@link #sourceExpiryMs}. */
+        private @Nullable BrokerState source;
+
+        private long sourceExpiryMs;
+        private long nextSecondaryTimeMs;
+
+        BrokerState(int brokerId) {
+            this.brokerId = brokerId;
+        }
     }
+
+    private record Candidate(BrokerState state, Outlier outlier) {}
 
     private final Map<Integer, BrokerState> states = new HashMap<>();
     private long timeMs;
@@ -56,45 +86,91 @@ final class SlowBrokers {
         return getState(broker).cause;
     }
 
+    void recordHandover(BrokerInfo slowBroker, BrokerInfo receiver) {
+        BrokerState state = getState(receiver);
+        if (state.outlierMs == 0) {
+            state.source = getState(slowBroker);
+            state.sourceExpiryMs = timeMs + HealthReport.WINDOW_MS;
+        }
+    }
+
     /** {@code brokers} are the unfenced ones. Returns whether it has demoted one. */
     boolean advanceTime(long elapsedMs, List<BrokerInfo> brokers, LinkDelays delays) {
         timeMs += elapsedMs;
-        List<Outlier> candidates = new ArrayList<>();
+        List<Candidate> candidates = new ArrayList<>();
+        List<BrokerState> demoted = new ArrayList<>();
         for (BrokerInfo broker : brokers) {
             BrokerState state = getState(broker);
             Outlier outlier = delays.findOutlier(broker.id());
-            state.outlierMs = outlier == null ? 0 : state.outlierMs + elapsedMs;
-            state.healthyMs = outlier == null ? state.healthyMs + elapsedMs : 0;
+            updateState(state, outlier, elapsedMs);
             if (state.cause != null) {
-                state.tokenExpiryMs = Math.max(state.tokenExpiryMs, timeMs + 1);
-                if (state.healthyMs >= state.backoff.scalePeriodMs(HEALTHY_PERIOD_MS)) {
-                    state.cause = null;
-                    state.backoff.recordRecovery(timeMs);
-                }
+                demoted.add(state);
             } else if (outlier != null && state.outlierMs >= CONFIRMATION_MS) {
-                candidates.add(outlier);
+                candidates.add(new Candidate(state, outlier));
             }
         }
-        candidates.sort(Comparator.comparingInt(Outlier::lateMs).reversed());
-        int tokenCount = Math.max(MIN_TOKEN_COUNT, brokers.size() / BROKERS_PER_TOKEN);
-        long holderCount = states.values().stream().filter(this::hasToken).count();
-        for (Outlier outlier : candidates) {
-            BrokerState state = states.computeIfAbsent(outlier.brokerId(), _ -> new BrokerState());
-            if (hasToken(state) || holderCount < (outlier.lateMs() >= SEVERE_LATE_MS ? tokenCount : MIN_TOKEN_COUNT)) {
-                demoteBroker(state, outlier);
+        boolean isAtLimit = demoted.size() >= Math.max(MIN_DEMOTION_LIMIT, brokers.size() / BROKERS_PER_DEMOTION);
+        demoted.sort(Comparator.comparingDouble(state -> state.lateShare));
+        candidates.sort(Comparator.comparingDouble(candidate -> -candidate.state().lateShare));
+        for (Candidate candidate : candidates) {
+            BrokerState state = candidate.state();
+            if (state.source != null && timeMs < state.source.nextSecondaryTimeMs) {
+                logRefusal(
+                        candidate, elapsedMs, "the delay followed the leaderships of broker " + state.source.brokerId);
+            } else if (isAtLimit && state.lateShare <= REPLACEMENT_FACTOR * demoted.getFirst().lateShare) {
+                logRefusal(candidate, elapsedMs, demoted.size() + " demoted brokers are about as slow or slower");
+            } else {
+                if (isAtLimit) {
+                    restoreBroker(demoted.getFirst());
+                }
+                demoteBroker(state, candidate.outlier());
                 return true;
-            }
-            if (state.outlierMs - elapsedMs < CONFIRMATION_MS) {
-                LOG.warn(
-                        "Broker {} is slow but keeps its leaderships: its links were late for {} ms of the window, and"
-                                + " {} others were demoted within {} ms",
-                        outlier.brokerId(),
-                        outlier.lateMs(),
-                        holderCount,
-                        TOKEN_PERIOD_MS);
             }
         }
         return false;
+    }
+
+    private void updateState(BrokerState state, @Nullable Outlier outlier, long elapsedMs) {
+        if (outlier != null && state.outlierMs == 0) {
+            state.initialLateMs = outlier.lateMs();
+        }
+        state.outlierMs = outlier == null ? 0 : state.outlierMs + elapsedMs;
+        state.healthyMs = outlier == null ? state.healthyMs + elapsedMs : 0;
+        double lateShare = outlier == null ? 0 : computeLateShare(state, outlier);
+        if (state.cause == null) {
+            state.lateShare = lateShare;
+        } else {
+            double decay = Math.pow(0.5, (double) elapsedMs / state.halfLifeBackoff.scalePeriodMs(HALF_LIFE_MS));
+            state.lateShare = Math.max(lateShare, decay * state.lateShare);
+            state.lastDemotedTimeMs = timeMs;
+            if (state.healthyMs >= state.healthyPeriodBackoff.scalePeriodMs(HEALTHY_PERIOD_MS)) {
+                restoreBroker(state);
+            }
+        }
+        if (state.source != null
+                && (timeMs >= state.sourceExpiryMs || timeMs >= state.source.lastDemotedTimeMs + RETURN_TIMEOUT_MS)) {
+            state.source = null;
+        } else if (outlier != null) {
+            state.sourceExpiryMs = timeMs + HealthReport.WINDOW_MS;
+        }
+    }
+
+    /** The late time of a new delay still grows, so its rate of growth is the better estimate. */
+    private static double computeLateShare(BrokerState state, Outlier outlier) {
+        return Math.clamp(
+                (double) (outlier.lateMs() - state.initialLateMs) / Math.max(state.outlierMs, CONFIRMATION_MS),
+                (double) outlier.lateMs() / HealthReport.WINDOW_MS,
+                1);
+    }
+
+    private static void logRefusal(Candidate candidate, long elapsedMs, String reason) {
+        if (candidate.state().outlierMs - elapsedMs < CONFIRMATION_MS) {
+            LOG.warn(
+                    "Broker {} is slow but keeps its leaderships: its links were late for {} ms of the window, and {}",
+                    candidate.outlier().brokerId(),
+                    candidate.outlier().lateMs(),
+                    reason);
+        }
     }
 
     private void demoteBroker(BrokerState state, Outlier outlier) {
@@ -106,23 +182,29 @@ final class SlowBrokers {
                 outlier.lateMs(),
                 outlier.usualLateMs());
         state.cause = outlier.cause();
-        state.tokenExpiryMs = timeMs + TOKEN_PERIOD_MS;
-        state.backoff.recordFailure(timeMs);
+        state.lastDemotedTimeMs = timeMs;
+        state.healthyPeriodBackoff.recordFailure(timeMs);
+        state.halfLifeBackoff.recordFailure(timeMs);
+        if (state.source != null) {
+            state.nextSecondaryTimeMs = timeMs + SECONDARY_INTERVAL_MS;
+            state.source.nextSecondaryTimeMs = state.nextSecondaryTimeMs;
+        }
     }
 
-    private boolean hasToken(BrokerState state) {
-        return state.tokenExpiryMs > timeMs;
+    private void restoreBroker(BrokerState state) {
+        state.cause = null;
+        state.healthyPeriodBackoff.recordRecovery(timeMs);
+        state.halfLifeBackoff.recordRecovery(timeMs);
     }
 
-    /** Takes over the demotion of an earlier controller. A restart ends a demotion, but returns no token. */
+    /** Takes over the demotion of an earlier controller. A restart ends a demotion. */
     private BrokerState getState(BrokerInfo broker) {
-        BrokerState state = states.computeIfAbsent(broker.id(), _ -> new BrokerState());
+        BrokerState state = states.computeIfAbsent(broker.id(), BrokerState::new);
         if (state.epoch != broker.epoch()) {
             state.epoch = broker.epoch();
             state.cause = broker.isSlow() ? broker.impairment() : null;
             state.outlierMs = 0;
             state.healthyMs = 0;
-            state.tokenExpiryMs = broker.isSlow() ? timeMs + TOKEN_PERIOD_MS : state.tokenExpiryMs;
         }
         return state;
     }
