@@ -31,6 +31,14 @@ The first design assumed that an admitted request completes soon. [Throttled](..
 | Admit only frames that are complete in the socket | Not built. A frame can exceed the socket's buffer, and TLS hides its size |
 | Close a holder after 2 s without progress, and grant its bytes to the newest requests | Chosen. 38.6 s fell to 1.7 s. In arrival order, each reserve's worth of stalled frames would add 2 s |
 
+[Slow clients](../bugs/slow-frames-block-other-requests.md) evaded that rule.
+
+| Option | Result |
+|---|---|
+| A deadline of 2 s for each admitted frame | Not built. If all clients are slow, none would ever complete a request |
+| Prefer connections whose earlier frames arrived quickly | Not built. A new connection has no history |
+| A quarter of each reserve for frames that are complete in the socket | Chosen. As an additional queue it may miss a frame, so the objections to the fifth option above do not apply |
+
 ## The resulting bounds
 
 With the defaults of that time, *P* was 1/32 of the memory, from 32 to 256 MiB. These are counted, not measured. [One budget](memory-budget.md) has replaced them.

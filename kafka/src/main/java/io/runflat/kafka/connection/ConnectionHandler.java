@@ -19,6 +19,7 @@ import io.runflat.kafka.memory.ReadAdmission;
 import io.runflat.kafka.memory.ReadBufferAllocator;
 import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.security.ClientSession;
+import io.runflat.transport.netty.ReceiveQueue;
 import io.runflat.transport.tls.TlsErrors;
 import java.io.IOException;
 import java.util.List;
@@ -93,7 +94,10 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
                 RequestFrameDecoder.MIN_FRAME_BYTES, limits.maxRequestBytes(), "socket.request.max.bytes");
         this.responses = new ResponseQueue(connection, this::onResponsesWritten, this::onResponseSent);
         this.readAdmission = new ReadAdmission(
-                limits.memory(), connection.getHeldBatches(), () -> loop.execute(this::onRequestAdmitted));
+                limits.memory(),
+                connection.getHeldBatches(),
+                this::hasUnreadBytes,
+                () -> loop.execute(this::onRequestAdmitted));
         this.frames = new RequestFrameDecoder(
                 channel.alloc(), limits.getBudget(Pool.REQUESTS), readAdmission::getMaxAheadBytes);
         responses.runAfterRelease(readAdmission::releaseHeldReservation);
@@ -444,6 +448,10 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
         } else {
             scheduleStallCheck();
         }
+    }
+
+    private boolean hasUnreadBytes(int maxByteCount) {
+        return ReceiveQueue.hasUnreadBytes(channel, Math.min(maxByteCount, frames.getMissingFrameBytes()));
     }
 
     private boolean hasReadMemory() {

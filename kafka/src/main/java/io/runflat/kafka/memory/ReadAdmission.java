@@ -3,6 +3,7 @@ package io.runflat.kafka.memory;
 import io.runflat.kafka.memory.RequestReserve.Reservation;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,12 @@ public final class ReadAdmission {
     /** Checks are counted instead of time, so that a pause of the broker does not count against a client. */
     private static final int MAX_STALLED_CHECK_COUNT = 4;
 
+    /** A frame that gets a smaller fraction of its missing bytes in those checks cannot complete before its timeout. */
+    private static final int MISSING_BYTES_PER_REQUIRED_BYTE = 16;
+
+    /** That fraction does not apply to the first checks, while the connection's rate may still grow. */
+    private static final int SLOW_START_CHECK_COUNT = 8;
+
     /** A frame asks for a reservation after this many bytes, which include the fields that select its quota. */
     private static final int MIN_PREFIX_BYTES = 1024;
 
@@ -30,6 +37,7 @@ public final class ReadAdmission {
     private final ClientMemoryBudget memory;
     private final AtomicLong totalHeldBytes;
     private final HeldBatchMemory heldBatches;
+    private final IntPredicate hasUnreadBytes;
     private final Runnable grantListener;
 
     /** For the frame that is being received. */
@@ -43,10 +51,16 @@ public final class ReadAdmission {
 
     private long observedCompletedCount;
     private int observedMissingBytes;
+    private int checkCount;
     private int stalledCheckCount;
 
-    /** {@code grantListener} runs on any thread when a reserve admits the connection's request. */
-    public ReadAdmission(ClientMemory memory, HeldBatchMemory heldBatches, Runnable grantListener) {
+    /**
+     * @param hasUnreadBytes returns whether the socket has that many bytes, or the rest of the incomplete frame
+     * @param grantListener runs on any thread when a reserve admits the connection's request
+     */
+    public ReadAdmission(
+            ClientMemory memory, HeldBatchMemory heldBatches, IntPredicate hasUnreadBytes, Runnable grantListener) {
+        this.hasUnreadBytes = hasUnreadBytes;
         this.pools = memory;
         this.memory = memory.getBudget(ClientMemory.Pool.REQUESTS);
         this.totalHeldBytes = memory.getHeldBatchBytes();
@@ -97,6 +111,9 @@ public final class ReadAdmission {
             frameReservation = pools.getReserve(partialFrameSize).addReservation(partialFrameSize, grantListener);
             observedCompletedCount = frameReservation.getCompletedCount();
         }
+        if (!frameReservation.isGranted() && hasUnreadBytes.test(Integer.MAX_VALUE)) {
+            frameReservation.markBuffered();
+        }
         return hasGrant() && tryAdmitGrantedFrame(muteForQuota);
     }
 
@@ -106,16 +123,21 @@ public final class ReadAdmission {
             return false;
         }
         isFrameAdmitted = true;
+        checkCount = 0;
         observedMissingBytes = Integer.MAX_VALUE;
         return true;
     }
 
     /**
      * Returns whether the admitted frame has received less than {@link #TINY_REQUEST_BYTES} in the last
-     * {@link #MAX_STALLED_CHECK_COUNT} checks, and other requests wait for its reserve.
+     * {@link #MAX_STALLED_CHECK_COUNT} checks, or too little to complete in time, and other requests wait for its
+     * reserve.
      */
     public boolean pollStall(int missingFrameBytes) {
-        if (missingFrameBytes == 0 || observedMissingBytes - missingFrameBytes >= TINY_REQUEST_BYTES) {
+        int requiredBytes = ++checkCount <= SLOW_START_CHECK_COUNT
+                ? TINY_REQUEST_BYTES
+                : Math.max(TINY_REQUEST_BYTES, missingFrameBytes / MISSING_BYTES_PER_REQUIRED_BYTE);
+        if (missingFrameBytes == 0 || observedMissingBytes - missingFrameBytes >= requiredBytes) {
             observedMissingBytes = missingFrameBytes;
             stalledCheckCount = 0;
             return false;

@@ -29,7 +29,8 @@
  *       size, of which there is one for requests up to 64 KiB and one for larger ones. A request that stays incomplete
  *       for 20 to 30 s closes its connection, unless waiting batches delay it or its reserve's queue advances. A
  *       Produce request waits for its quota before it uses a reserve. A request that uses one, and receives less than 2
- *       KiB in 2 s while others wait, closes its connection.
+ *       KiB or 1/16 of its rest in 2 s while others wait, closes its connection. A quarter of each reserve is for
+ *       requests that are complete in their socket.
  *   <li>Batches that wait for an append: half of {@code queued.max.request.bytes}. At the limit, their connections are
  *       not read. At twice the setting, all requests above 64 KiB wait, and further batches keep their request's part
  *       of a reserve.
