@@ -1,5 +1,6 @@
 package io.runflat.integration;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,7 +28,6 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The verdicts of the mirror check. One broker is both clusters, and the tests write what MirrorMaker would. */
 @Timeout(300)
@@ -97,6 +97,15 @@ class MirrorCheckIT {
             compact | a1 b2 a3 | b2 a3          | 2  |
             compact | a1 b2 a0 | b2             | 2  |
             compact | a3 b4 c5 | a1 b2 c5       | 2  | the copy differs: it lacks the record at offset 0
+            delete  | a1 b2 c3 | a1 c3          | 2  | the copy differs: it lacks the record at offset 1
+            delete  | a1 b2 c3 | a1 b2 b2 c3    | 2  | the copy differs: the source lacks the copy's record at offset 2
+            delete  | a1 b2 c3 d4 | a1 c3 b2 d4 | 3  | the copy differs: it lacks the record at offset 2
+            delete  | a1 b2 c3 | a1 b2 a1 b2 c3 | 2  |
+            compact | a1 b2 b3 c4 | a1 b3 c4    | 3  |
+            compact | a1 b3 c4 | a1 b2 b3 c4    | 2  |
+            compact | a1 b2 b3 c4 | a1 b2 c4    | 3  | the copy differs: it lacks the record at offset 2
+            compact | a1 b2 b0 c4 | a1 b2 c4    | 3  | the copy differs: it lacks the record at offset 2
+            compact | a1 c4    | a1 b2 c4       | 1  | the copy differs: the source lacks the copy's record at offset 1
             """)
     void comparesThePositionAndBothEnds(
             String policy, String records, String copies, long position, String expectedProblem) throws Exception {
@@ -110,7 +119,6 @@ class MirrorCheckIT {
     }
 
     @Test
-    @ExpectedToFail(value = "mirror-check-compares-only-both-ends", withExceptions = AssertionError.class)
     void reportsACopyThatDiffersBetweenItsEnds() throws Exception {
         createTopics(Map.of(), Map.of());
         produceRecords(topic, "a1 b2 c3");
@@ -118,6 +126,27 @@ class MirrorCheckIT {
         storePosition(2);
 
         assertThat(findProblems()).isNotEmpty();
+    }
+
+    /** The logs exceed one window of the comparison. */
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 500_000})
+    void comparesLongLogs(int changedOffset) throws Exception {
+        int recordCount = 500_010;
+        createTopics(Map.of(), Map.of());
+        for (int offset = 0; offset < recordCount; offset++) {
+            String value = Integer.toString(offset);
+            var _ = producer.send(new ProducerRecord<>(topic, 0, START_MS, null, value));
+            var _ = producer.send(new ProducerRecord<>(copy, 0, START_MS, null, offset == changedOffset ? "x" : value));
+        }
+        producer.flush();
+        storePosition(recordCount - 1);
+
+        assertThat(findProblems())
+                .isEqualTo(
+                        changedOffset < 0
+                                ? List.of()
+                                : List.of(topic + "-0: the copy differs: it lacks the record at offset 500000"));
     }
 
     @Test
@@ -263,7 +292,7 @@ class MirrorCheckIT {
     }
 
     private List<String> findProblems() throws Exception {
-        return MirrorCheck.checkFlow(new MirrorFlow(entries, "a", "b"), topic::equals, topic::equals)
+        return MirrorCheck.checkFlow(new MirrorFlow(entries, "a", "b"), topic::equals, topic::equals, MirrorCheck.Scope.ALL_RECORDS)
                 .problems();
     }
 }

@@ -61,6 +61,12 @@ final class MirrorCheckCommand extends OperatorCommand {
             description = "Groups to omit (default: ${DEFAULT-VALUE}).")
     Pattern excludedGroups;
 
+    @Option(
+            names = "--ends-only",
+            description = "Compare only the first and last record of each partition, instead of reading both clusters"
+                    + " in full. This misses a difference in between.")
+    boolean comparesEndsOnly;
+
     @Override
     int runCommand() throws IOException, InterruptedException {
         MirrorReport report = MirrorCheck.checkFlow(
@@ -70,7 +76,8 @@ final class MirrorCheckCommand extends OperatorCommand {
                         .and(excludedTopics.asMatchPredicate().negate()),
                 includedGroups
                         .asMatchPredicate()
-                        .and(excludedGroups.asMatchPredicate().negate()));
+                        .and(excludedGroups.asMatchPredicate().negate()),
+                comparesEndsOnly ? MirrorCheck.Scope.ENDS_ONLY : MirrorCheck.Scope.ALL_RECORDS);
         printResult(report, output -> printReport(output, report));
         return report.problems().isEmpty() ? ExitCode.OK : NEGATIVE_EXIT_CODE;
     }
@@ -86,10 +93,11 @@ final class MirrorCheckCommand extends OperatorCommand {
         }
     }
 
-    private static void printReport(PrintWriter output, MirrorReport report) {
+    private void printReport(PrintWriter output, MirrorReport report) {
         if (report.problems().isEmpty()) {
             output.printf(
-                    "The copy is complete: %d topics, %d partitions and the offsets of %d groups.%n",
+                    "%s: %d topics, %d partitions and the offsets of %d groups.%n",
+                    comparesEndsOnly ? "The ends of the copy match" : "The copy is complete",
                     report.topicCount(), report.partitionCount(), report.groupCount());
         } else {
             output.println("The copy is not complete:");

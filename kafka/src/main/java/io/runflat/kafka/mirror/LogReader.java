@@ -46,9 +46,13 @@ final class LogReader implements AutoCloseable {
         return consumer.endOffsets(partitions);
     }
 
+    Map<TopicPartition, Long> readStartOffsets(Collection<TopicPartition> partitions) {
+        return consumer.beginningOffsets(partitions);
+    }
+
     /** Reads backward in growing windows, since a log can end in any number of markers and aborted records. */
     Map<TopicPartition, RecordSummary> findLastRecords(Map<TopicPartition, Long> endOffsets) {
-        Map<TopicPartition, Long> logStartOffsets = consumer.beginningOffsets(endOffsets.keySet());
+        Map<TopicPartition, Long> logStartOffsets = readStartOffsets(endOffsets.keySet());
         Map<TopicPartition, RecordSummary> lastRecords = new HashMap<>();
         Map<TopicPartition, Long> windowEnds = new HashMap<>(endOffsets);
         for (long windowSize = 2; !windowEnds.isEmpty(); windowSize *= WINDOW_GROWTH_FACTOR) {

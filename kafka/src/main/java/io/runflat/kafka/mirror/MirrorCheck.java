@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>MirrorMaker commits its position in a partition in one transaction with the copies, so a copy is complete if no
  * committed record follows the position. A position names neither log's identity. The source's first and last records
- * must therefore be in the copy too, which fails if either log was created again or the copy has lost its start.
+ * must therefore be in the copy too, which fails if either log was created again or the copy has lost its start. A
+ * copy that passes these quick checks is then compared record by record.
  */
 public final class MirrorCheck {
     /**
@@ -48,8 +49,14 @@ public final class MirrorCheck {
         this.target = target;
     }
 
+    /** How much of each log a check reads. */
+    public enum Scope {
+        ALL_RECORDS,
+        ENDS_ONLY
+    }
+
     /** @throws IOException if a cluster cannot be read, or {@code topicFilter} selects no topic */
-    public static MirrorReport checkFlow(MirrorFlow flow, Predicate<String> topicFilter, Predicate<String> groupFilter)
+    public static MirrorReport checkFlow(MirrorFlow flow, Predicate<String> topicFilter, Predicate<String> groupFilter, Scope scope)
             throws IOException, InterruptedException {
         try (Admin sourceAdmin = Admin.create(flow.createClientSettings(flow.sourceAlias(), "admin"));
                 Admin targetAdmin = Admin.create(flow.createClientSettings(flow.targetAlias(), "admin"));
@@ -59,13 +66,13 @@ public final class MirrorCheck {
                             flow,
                             new MirroredCluster(sourceAdmin, sourceReader),
                             new MirroredCluster(targetAdmin, targetReader))
-                    .createReport(topicFilter, groupFilter);
+                    .createReport(topicFilter, groupFilter, scope);
         } catch (ExecutionException | KafkaException e) {
             throw new IOException("Cannot check " + flow + ": " + (e.getCause() == null ? e : e.getCause()), e);
         }
     }
 
-    private MirrorReport createReport(Predicate<String> topicFilter, Predicate<String> groupFilter)
+    private MirrorReport createReport(Predicate<String> topicFilter, Predicate<String> groupFilter, Scope scope)
             throws IOException, ExecutionException, InterruptedException {
         List<String> names = source.listTopics().stream()
                 .filter(flow::needsCopy)
@@ -96,6 +103,10 @@ public final class MirrorCheck {
             if (groupFilter.test(groupId) && checkGroup(groupId)) {
                 groupCount++;
             }
+        }
+        // An operator repeats the check until it passes, so only the last run reads every record.
+        if (problems.isEmpty() && scope == Scope.ALL_RECORDS) {
+            compareRecords();
         }
         return new MirrorReport(
                 names.size(),
@@ -204,7 +215,26 @@ public final class MirrorCheck {
                 .removeAll(
                         source.getReader().findFirstRecords(successorSearches).keySet());
         unmatched.forEach((partition, first) ->
-                rejectCopy(partition, "the copy differs: it lacks the record at offset " + first.offset()));
+                rejectCopy(partition, ComparedLogs.describeMissingRecord(first)));
+    }
+
+    private void compareRecords() {
+        Map<TopicPartition, Long> sourceStarts = source.getReader().readStartOffsets(copies.keySet());
+        Map<TopicPartition, Long> copyStarts = target.getReader()
+                .readStartOffsets(copies.keySet().stream().map(this::getCopyPartition).toList());
+        List<ComparedLogs> sequences = new ArrayList<>();
+        List<ComparedLogs> compacted = new ArrayList<>();
+        copies.forEach((partition, copy) -> {
+            TopicPartition copyPartition = getCopyPartition(partition);
+            ComparedLogs logs = new ComparedLogs(
+                    new ComparedLogs.Log(partition, getValue(sourceStarts, partition), copy.sourceEnd().stableOffset()),
+                    new ComparedLogs.Log(copyPartition, getValue(copyStarts, copyPartition), copy.copyEnd().stableOffset()),
+                    copy.minTimestamp());
+            (copy.isCompacted() ? compacted : sequences).add(logs);
+        });
+        SequenceComparison.compareLogs(source.getReader(), target.getReader(), sequences, this::rejectCopy);
+        new KeyComparison(source.getReader(), target.getReader(), Runtime.getRuntime().maxMemory(), this::rejectCopy)
+                .compareLogs(compacted);
     }
 
     private static @Nullable String findEndProblem(Copy copy) {
@@ -277,8 +307,9 @@ public final class MirrorCheck {
     }
 
     private void rejectCopy(TopicPartition partition, String problem) {
-        copies.remove(partition);
-        problems.add(partition + ": " + problem);
+        if (copies.remove(partition) != null) {
+            problems.add(partition + ": " + problem);
+        }
     }
 
     private TopicPartition getCopyPartition(TopicPartition partition) {
