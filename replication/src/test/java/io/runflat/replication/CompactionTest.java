@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CompactionTest {
     private static final int KEY_COUNT = 10;
@@ -310,8 +309,45 @@ class CompactionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "old-disk-serves-deleted-key-after-eviction", withExceptions = AssertionError.class)
     void replicaThatReturnsAfterTheEvictionOfAPurgedRangeServesNoDeletedValue() {
+        SimulatedObjectStore store = evictPurgedRangeWithoutThird();
+
+        restartThirdWithOldDisk(store);
+
+        assertThat(third.readRecords()).doesNotContain(OLD_VALUE);
+    }
+
+    @Test
+    void oldDiskServesNoDeletedValueAlthoughItsLeaderNeverHeldThePurgedRange() {
+        SimulatedObjectStore store = evictPurgedRangeWithoutThird();
+        cluster.commitIsr(1);
+        second.crash();
+        second.fileSystem.wipeDisk();
+        second.start();
+        cluster.publishImage();
+        cluster.waitForCatchUp(2);
+        cluster.waitUntil(() -> second.getLog().getRemoteHead() != null);
+        cluster.scheduler.runForMs(1_000);
+        // It forgets the purge offset that it has received.
+        second.crash();
+        second.start();
+        cluster.electLeader(2, List.of(1, 2));
+        assertThat(second.getLog().getRanges().getPurgeOffset()).isZero();
+        cluster.unadmittedReplicas = List.of(3);
+
+        restartThirdWithOldDisk(store);
+
+        assertThat(third.readRecords()).doesNotContain(OLD_VALUE);
+        third.crash();
+        third.fileSystem.losePower();
+        cluster.isolate(3);
+        cluster.unadmittedReplicas = List.of();
+        third.start();
+        cluster.publishImage();
+        assertThat(third.readRecords()).doesNotContain(OLD_VALUE);
+    }
+
+    private SimulatedObjectStore evictPurgedRangeWithoutThird() {
         purgeTombstoneWithoutThird();
         SimulatedObjectStore store = new SimulatedObjectStore(cluster.scheduler);
         for (TestBroker broker : List.of(first, second)) {
@@ -324,7 +360,10 @@ class CompactionTest {
         cluster.scheduler.runUntil(
                 () -> first.getLog().getSizeBytes() == 0 && second.getLog().getSizeBytes() == 0, 60_000);
         configureTopic("local.retention.ms", "3600000");
+        return store;
+    }
 
+    private void restartThirdWithOldDisk(SimulatedObjectStore store) {
         cluster.replicas = List.of(1, 2, 3);
         third.renewsLease = true;
         third.start();
@@ -332,8 +371,6 @@ class CompactionTest {
         cluster.publishImage();
         cluster.waitForCatchUp(3);
         cluster.scheduler.runForMs(20_000);
-
-        assertThat(third.readRecords()).doesNotContain(OLD_VALUE);
     }
 
     @Test

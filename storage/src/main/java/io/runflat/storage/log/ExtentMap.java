@@ -37,6 +37,7 @@ final class ExtentMap {
     private long heldBytes;
     private long storedBytes;
     private long compactedEndOffset;
+    private long staleEndOffset;
 
     /**
      * Null after a restart: beyond its checkpointed end, the last file and its index may hold obsolete data. Never a
@@ -70,6 +71,14 @@ final class ExtentMap {
     /** No extent at or above this offset is compacted. */
     long getCompactedEndOffset() {
         return compactedEndOffset;
+    }
+
+    /**
+     * Below this offset, the tail may have batches of a hole that compaction has removed from the uploaded copy. A hole
+     * stores that bound as its clean offset.
+     */
+    long getStaleEndOffset() {
+        return staleEndOffset;
     }
 
     long getHeldBytes() {
@@ -261,6 +270,7 @@ final class ExtentMap {
         flushTarget = null;
         appendableSegment = null;
         compactedEndOffset = Math.min(compactedEndOffset, offset);
+        staleEndOffset = Math.min(staleEndOffset, offset);
         List<Extent> removed = listExtents(offset, Long.MAX_VALUE);
         for (Extent extent : removed) {
             removeExtent(extent);
@@ -273,6 +283,7 @@ final class ExtentMap {
     List<Segment> removeAll() {
         flushTarget = null;
         compactedEndOffset = 0;
+        staleEndOffset = 0;
         appendableSegment = null;
         return removeBelow(Long.MAX_VALUE);
     }
@@ -314,6 +325,9 @@ final class ExtentMap {
                 }
             } else {
                 holesByEndOffset.put(extent.endOffset(), extent);
+                staleEndOffset = Math.max(
+                        staleEndOffset,
+                        Math.min(extent.endOffset(), extent.segment().compaction().cleanOffset()));
             }
         }
     }

@@ -71,7 +71,7 @@ final class PurgeGuard {
     }
 
     private long findPurgeOffset(long startOffset) {
-        return state.extents.listExtents(startOffset, state.extents.getCompactedEndOffset()).stream()
+        return state.extents.listExtents(startOffset, Math.max(state.extents.getCompactedEndOffset(), state.extents.getStaleEndOffset())).stream()
                 .mapToLong(extent -> extent.segment()
                         .compaction()
                         .getPurgeOffset(Math.max(startOffset, extent.startOffset()), extent.endOffset()))

@@ -111,6 +111,11 @@ final class RangeTracker implements LogRanges {
 
     void checkRemoteRetention() {
         if (remote != null) {
+            // The peers may have evicted its replacement.
+            OffsetRange stale = findStaleRange(0);
+            if (stale != null && remote.evictStaleRanges(stale.endOffset())) {
+                remote.notifyReadReady();
+            }
             remote.checkRetention();
         }
     }

@@ -126,6 +126,34 @@ final class RemoteRangeTracker implements RemoteRanges {
         localRetentionBytes = retentionBytes;
     }
 
+    /** A crash that keeps a hole also keeps the head, which precedes it in the WAL. */
+    @Override
+    public boolean evictStaleRanges(long endOffset) {
+        RemoteHead head = state.getRemoteHead();
+        if (head == null || log.isClosed() || log.bypass.isActive()) {
+            return false;
+        }
+        boolean hasEvicted = false;
+        for (OffsetRange covered = head.findCoveredRange(state.getFirstBatchOffset());
+                covered != null && covered.startOffset() < endOffset;
+                covered = head.findCoveredRange(covered.endOffset())) {
+            OffsetRange range = covered;
+            if (hasBatches(Math.max(range.startOffset(), state.getStartOffset()), Math.min(range.endOffset(), endOffset))) {
+                CodeProbes.recordHit("storage.stale_range_evicted");
+                absentRangeRemover.accept(() -> replaceWithHole(range, head, range.endOffset()));
+                hasEvicted = true;
+            }
+        }
+        return hasEvicted;
+    }
+
+    /** The head covers the offsets. */
+    private boolean hasBatches(long startOffset, long endOffset) {
+        OffsetRange remote = state.findRemoteRange(startOffset);
+        return startOffset < endOffset
+                && (remote == null || remote.startOffset() > startOffset || remote.endOffset() < endOffset);
+    }
+
     @Override
     public void reportExpiry(long endOffset) {
         expiredOffset = endOffset;
@@ -197,7 +225,7 @@ final class RemoteRangeTracker implements RemoteRanges {
         } else if (isEvictionEnabled) {
             for (Extent extent : selectEvictedExtents(durableHead, head)) {
                 CodeProbes.recordHit("storage.segment_evicted");
-                replaceWithHole(extent.startOffset(), extent.endOffset());
+                replaceWithHole(new OffsetRange(extent.startOffset(), extent.endOffset()), head, 0);
             }
         }
         mergeRemoteHoles(head);
@@ -246,25 +274,38 @@ final class RemoteRangeTracker implements RemoteRanges {
                                     .size()
                             > 1
                     || state.integrity.hasDamage(range.startOffset(), range.endOffset())) {
-                replaceWithHole(range.startOffset(), range.endOffset());
+                replaceWithHole(range, head, 0);
             }
         }
     }
 
-    /** Extents provide all of the offsets. The write time of the last one also bounds those of the others. */
-    private void replaceWithHole(long startOffset, long endOffset) {
+    /**
+     * The write time of the last offset also bounds those of the others.
+     *
+     * @param staleEndOffset see {@link ExtentMap#getStaleEndOffset}
+     */
+    private void replaceWithHole(OffsetRange range, RemoteHead head, long staleEndOffset) {
+        long startOffset = range.startOffset();
+        long endOffset = range.endOffset();
         List<Extent> replaced = state.extents.listExtents(startOffset, endOffset);
-        Segment hole = Segment.createHole(
-                        state.partitionId,
-                        new OffsetRange(startOffset, endOffset),
-                        replaced.stream()
-                                .mapToLong(extent -> extent.estimateBytes(startOffset, endOffset))
-                                .sum(),
-                        replaced.stream()
-                                .mapToLong(extent -> extent.segment().maxTimestampMs())
-                                .max()
-                                .orElseThrow())
-                .withTimes(new WriteTimes(replaced.getLast().segment().writeTimeMs(), CompactionState.NOT_COMPACTED));
+        long sizeBytes = state.measureUnflushedBytes(startOffset, endOffset);
+        boolean isFlushed = sizeBytes == 0 && !replaced.isEmpty();
+        long maxTimestampMs = isFlushed ? Long.MIN_VALUE : head.entry().maxTimestampMs();
+        long cleanOffset = staleEndOffset;
+        long purgeOffset = 0;
+        for (Extent extent : replaced) {
+            sizeBytes += extent.estimateBytes(startOffset, endOffset);
+            maxTimestampMs = Math.max(maxTimestampMs, extent.segment().maxTimestampMs());
+            CompactionState compaction = extent.segment().compaction();
+            if (compaction.isCompacted()) {
+                cleanOffset = Math.max(cleanOffset, extent.isHeld() ? endOffset : compaction.cleanOffset());
+                purgeOffset = Math.max(purgeOffset, compaction.getPurgeOffset(extent.startOffset(), extent.endOffset()));
+            }
+        }
+        Segment hole = Segment.createHole(state.partitionId, range, sizeBytes, maxTimestampMs)
+                .withTimes(new WriteTimes(
+                        isFlushed ? replaced.getLast().segment().writeTimeMs() : ClusterTime.UNKNOWN_MS,
+                        new CompactionState(cleanOffset, purgeOffset, CompactionState.NO_TOMBSTONES)));
         Replacement replacement = new Replacement(hole, 0, null);
         log.recordRemovalOfDamage();
         List<Segment> unused = state.replaceRange(replacement);
