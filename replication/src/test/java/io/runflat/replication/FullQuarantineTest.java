@@ -77,6 +77,35 @@ class FullQuarantineTest {
         assertThat(listQuarantinedSegments()).isNotEmpty();
     }
 
+    /** An incomplete leader delays the release, and meanwhile another replica replaces a verified one. */
+    @Test
+    void quarantineStaysIfTheSuccessorOfAVerifiedPeerHasLatentCorruption() throws IOException {
+        TestBroker fourth = cluster.getBroker(4);
+        cluster.replicas = List.of(1, 2, 3, 4);
+        cluster.publishImage();
+        cluster.waitUntil(() -> fourth.getLog().getEndOffset() >= 1_000
+                && fourth.getLog().getRanges().isComplete());
+        cluster.incompleteReplicas = List.of(1);
+        cluster.commitIsr(1, 2, 4);
+        cluster.network.unblockAllLinks();
+        cluster.scheduler.runForMs(30_000);
+        assertThat(listQuarantinedSegments()).isNotEmpty();
+        for (TestBroker broker : List.of(cluster.getBroker(1), fourth)) {
+            for (Path file : broker.fileSystem.listFiles()) {
+                if (file.toString().endsWith(".log")) {
+                    broker.fileSystem.corruptByte(file, 100);
+                }
+            }
+        }
+
+        second.crash();
+        cluster.incompleteReplicas = List.of();
+        cluster.commitIsr(1, 4);
+        cluster.scheduler.runForMs(30_000);
+
+        assertThat(listQuarantinedSegments()).isNotEmpty();
+    }
+
     /** The quarantine is released only for two verified peers. */
     @Test
     @ExpectedToFail(value = "quarantine-blocks-backfill-with-two-replicas", withExceptions = AssertionError.class)

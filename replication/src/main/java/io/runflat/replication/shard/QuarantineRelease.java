@@ -1,5 +1,6 @@
 package io.runflat.replication.shard;
 
+import java.util.Map;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
@@ -17,9 +18,9 @@ final class QuarantineRelease {
 
     private QuarantineRelease() {}
 
-    /** {@code verifiedIds} are the results of the {@link QuarantineVerifier}. */
+    /** {@code verifiedCopies} are the results of the {@link QuarantineVerifier}. */
     static Set<PartitionId> findUnconfirmedPartitions(
-            ClusterImage image, int brokerId, List<DirectoryId> directoryIds, Set<PartitionId> verifiedIds) {
+            ClusterImage image, int brokerId, List<DirectoryId> directoryIds, Map<PartitionId, List<PeerCopy>> verifiedCopies) {
         Set<PartitionId> unconfirmed = new HashSet<>();
         for (TopicInfo topic : image.topics().values()) {
             for (int index = 0; index < topic.partitions().size(); index++) {
@@ -29,10 +30,7 @@ final class QuarantineRelease {
                 boolean isConfirmed = info.forcedElectionEpoch() < 0
                         && isWhole(image, partitionId, info, info.leader())
                         && (!info.replicas().contains(brokerId)
-                                || (verifiedIds.contains(partitionId)
-                                        && listWholePeers(image, partitionId, info, brokerId)
-                                                        .size()
-                                                >= REQUIRED_PEER_COUNT)
+                                || hasVerifiedPeers(image, partitionId, info, brokerId, verifiedCopies)
                                 || (isReadmitted(info, brokerId, directoryIds)
                                         && isWhole(image, partitionId, info, brokerId)));
                 if (!isConfirmed) {
@@ -51,11 +49,23 @@ final class QuarantineRelease {
         return info.isr().contains(brokerId) && directoryIds.contains(info.getDirectoryId(brokerId));
     }
 
+    /** A peer that has replaced a verified one, or was rebuilt, may have copied nothing that was verified. */
+    static boolean hasVerifiedPeers(
+            ClusterImage image,
+            PartitionId partitionId,
+            PartitionInfo info,
+            int brokerId,
+            Map<PartitionId, List<PeerCopy>> verifiedCopies) {
+        List<PeerCopy> copies = verifiedCopies.get(partitionId);
+        return copies != null && listWholePeers(image, partitionId, info, brokerId).containsAll(copies);
+    }
+
     /** Returns the other ISR members that are complete and undamaged. */
-    static List<Integer> listWholePeers(ClusterImage image, PartitionId partitionId, PartitionInfo info, int brokerId) {
+    static List<PeerCopy> listWholePeers(ClusterImage image, PartitionId partitionId, PartitionInfo info, int brokerId) {
         return info.isr().stream()
                 .filter(id -> id != brokerId && isWhole(image, partitionId, info, id))
                 .sorted()
+                .map(id -> new PeerCopy(id, info.getDirectoryId(id)))
                 .toList();
     }
 

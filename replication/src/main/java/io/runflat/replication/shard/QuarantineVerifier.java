@@ -33,7 +33,7 @@ final class QuarantineVerifier {
     private final Queue<ReplicaState> queuedReplicas = new ArrayDeque<>();
 
     /** For each unfinished replica and peer, the offset below which the absent ranges are verified. */
-    private final Map<ReplicaState, Map<Integer, Long>> verifiedOffsets = new HashMap<>();
+    private final Map<ReplicaState, Map<PeerCopy, Long>> verifiedOffsets = new HashMap<>();
 
     private boolean isRunning;
 
@@ -74,7 +74,7 @@ final class QuarantineVerifier {
                 && !replica.getDirectory().hasSpareSpace()
                 && replica.hasPassedEarlierCommits()
                 && replica.getInfo().forcedElectionEpoch() < 0
-                && !logs.isVerified(replica.getId());
+                && !logs.isVerified(replica);
     }
 
     private void verifyNextReplica() {
@@ -87,36 +87,37 @@ final class QuarantineVerifier {
 
     private void verifyReplica(ReplicaState replica) {
         PartitionInfo info = replica.getInfo();
-        List<Integer> peerIds =
+        List<PeerCopy> peers =
                 QuarantineRelease.listWholePeers(shard.getImage(), replica.getId(), info, shard.getBrokerId());
-        if (peerIds.size() < QuarantineRelease.REQUIRED_PEER_COUNT || !replica.hasPassedEarlierCommits()) {
+        if (peers.size() < QuarantineRelease.REQUIRED_PEER_COUNT || !replica.hasPassedEarlierCommits()) {
             verifyNextReplica();
         } else {
-            verifyPeers(replica, peerIds.subList(0, QuarantineRelease.REQUIRED_PEER_COUNT));
+            verifyPeers(replica, peers.subList(0, QuarantineRelease.REQUIRED_PEER_COUNT), 0);
         }
     }
 
-    private void verifyPeers(ReplicaState replica, List<Integer> peerIds) {
-        if (peerIds.isEmpty()) {
+    private void verifyPeers(ReplicaState replica, List<PeerCopy> peers, int peerIndex) {
+        if (peerIndex == peers.size()) {
             CodeProbes.recordHit("replication.quarantine_verified");
-            logs.recordVerification(replica.getId());
+            logs.recordVerification(replica.getId(), peers);
             verifyNextReplica();
             return;
         }
-        int peerId = peerIds.getFirst();
+        PeerCopy peer = peers.get(peerIndex);
         verifyRanges(
                 replica,
-                peerIds,
-                new PeerBatchReader(replica, transport, RangeRequest.Purpose.COMPACTION, id -> id == peerId));
+                peer,
+                new PeerBatchReader(replica, transport, RangeRequest.Purpose.COMPACTION, id -> id == peer.brokerId()),
+                () -> verifyPeers(replica, peers, peerIndex + 1));
     }
 
-    /** Continues with the first of {@code peerIds}. After a failure, the next round resumes. */
-    private void verifyRanges(ReplicaState replica, List<Integer> peerIds, PeerBatchReader reader) {
-        Map<Integer, Long> offsets = verifiedOffsets.computeIfAbsent(replica, _ -> new HashMap<>());
-        OffsetRange range = findAbsentRange(replica, offsets.getOrDefault(peerIds.getFirst(), 0L));
+    /** After a failure, the next round resumes. */
+    private void verifyRanges(ReplicaState replica, PeerCopy peer, PeerBatchReader reader, Runnable onVerified) {
+        Map<PeerCopy, Long> offsets = verifiedOffsets.computeIfAbsent(replica, _ -> new HashMap<>());
+        OffsetRange range = findAbsentRange(replica, offsets.getOrDefault(peer, 0L));
         if (range == null) {
             reader.close();
-            verifyPeers(replica, peerIds.subList(1, peerIds.size()));
+            onVerified.run();
             return;
         }
         reader.readBatches(range, result -> {
@@ -125,8 +126,8 @@ final class QuarantineVerifier {
                 verifyNextReplica();
             } else {
                 result.batches().release();
-                offsets.put(peerIds.getFirst(), result.range().endOffset());
-                shard.getLoop().execute(() -> verifyRanges(replica, peerIds, reader));
+                offsets.put(peer, result.range().endOffset());
+                shard.getLoop().execute(() -> verifyRanges(replica, peer, reader, onVerified));
             }
         });
     }

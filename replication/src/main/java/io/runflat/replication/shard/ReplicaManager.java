@@ -1,5 +1,6 @@
 package io.runflat.replication.shard;
 
+import java.util.Map;
 import io.runflat.common.Clock;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.EventLoop;
@@ -69,11 +70,11 @@ public final class ReplicaManager implements Shards, MetadataListener {
                 .toList();
         Multiplexer multiplexer = new Multiplexer(brokerId, transport, shardLoops);
         this.transactionRouter = new BrokerTransactionRouter(contexts, transport, this::handleTransactionRequest);
-        Set<PartitionId> verifiedIds = ConcurrentHashMap.newKeySet();
+        Map<PartitionId, List<PeerCopy>> verifiedCopies = new ConcurrentHashMap<>();
         this.shards = IntStream.range(0, shardLoops.size())
                 .mapToObj(index -> {
                     ShardContext context = contexts.get(index);
-                    ShardLogs logs = new ShardLogs(context, index, directories, verifiedIds);
+                    ShardLogs logs = new ShardLogs(context, index, directories, verifiedCopies);
                     ShardCompactor compactor =
                             new ShardCompactor(index, context.getLoop(), transport, compactionWorker, clusterClock);
                     ReplicaShard shard = new ReplicaShard(

@@ -34,13 +34,13 @@ final class ShardLogs {
     private final ShardContext shard;
     private final int shardIndex;
     private final List<DataDirectory> directories;
-    private final Set<PartitionId> verifiedIds;
+    private final Map<PartitionId, List<PeerCopy>> verifiedCopies;
     /** The logs that are deleted once their copy is in the quarantine, unless a replica opens them first. */
     private final Map<PartitionLog, Object> copyTokens = new HashMap<>();
 
-    /** All shards share {@code verifiedIds}, which must be thread-safe. */
-    ShardLogs(ShardContext shard, int shardIndex, List<DataDirectory> directories, Set<PartitionId> verifiedIds) {
-        this.verifiedIds = verifiedIds;
+    /** All shards share {@code verifiedCopies}, which must be thread-safe. */
+    ShardLogs(ShardContext shard, int shardIndex, List<DataDirectory> directories, Map<PartitionId, List<PeerCopy>> verifiedCopies) {
+        this.verifiedCopies = verifiedCopies;
         this.shard = shard;
         this.shardIndex = shardIndex;
         this.directories = directories;
@@ -94,12 +94,13 @@ final class ShardLogs {
     }
 
     /** Records that the {@link QuarantineVerifier} has found two copies. */
-    void recordVerification(PartitionId partitionId) {
-        verifiedIds.add(partitionId);
+    void recordVerification(PartitionId partitionId, List<PeerCopy> copies) {
+        verifiedCopies.put(partitionId, copies);
     }
 
-    boolean isVerified(PartitionId partitionId) {
-        return verifiedIds.contains(partitionId);
+    boolean isVerified(ReplicaState replica) {
+        return QuarantineRelease.hasVerifiedPeers(
+                shard.getImage(), replica.getId(), replica.getInfo(), shard.getBrokerId(), verifiedCopies);
     }
 
     boolean hasQuarantinedFiles() {
@@ -113,7 +114,7 @@ final class ShardLogs {
                     directories.stream().map(DataDirectory::getId).toList();
             directories.forEach(
                     directory -> directory.releaseQuarantinedFiles(() -> QuarantineRelease.findUnconfirmedPartitions(
-                            image, shard.getBrokerId(), directoryIds, verifiedIds)));
+                            image, shard.getBrokerId(), directoryIds, verifiedCopies)));
         }
     }
 
