@@ -1,6 +1,16 @@
 package io.runflat.replication;
 
+import io.runflat.storage.log.OldSegments;
+import io.runflat.storage.StorageConfig;
+import io.runflat.storage.RangeEncoding;
+import io.runflat.storage.RangeData;
+import io.runflat.storage.ReadStatus;
+import io.runflat.storage.PartitionLog;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordBatches;
@@ -12,7 +22,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A valid batch with another value stands for a misdirected block in a segment without trailers. */
 class PeerAuditTest {
@@ -51,11 +60,11 @@ class PeerAuditTest {
     }
 
     @Test
-    void keepsABatchWithoutAMajority() {
+    void neitherReplacesNorConfirmsABatchWithoutAMajority() {
         writeForeignBatch(first, 40, -1);
         writeForeignBatch(second, 40, -2);
 
-        assertThat(auditRange(third)).isTrue();
+        assertThat(auditRange(third)).isFalse();
 
         assertThat(third.readCommitted()).isEqualTo(VALUES);
     }
@@ -72,11 +81,80 @@ class PeerAuditTest {
     }
 
     @Test
-    @ExpectedToFail(value = "foreign-block-in-old-segment", withExceptions = AssertionError.class)
-    void foreignBatchIsNotServedBeforeTheAudit() {
-        writeForeignBatch(first, 40, -1);
+    void foreignBatchIsNotServedBeforeTheAudit() throws IOException {
+        restartWithOldSegment(first, 40);
 
         assertThat(first.readCommitted()).isEqualTo(VALUES);
+    }
+
+    @Test
+    void foreignBatchIsNotCopiedBeforeTheAudit() throws IOException {
+        restartWithOldSegment(first, 40);
+        AtomicReference<Long> value = new AtomicReference<>();
+
+        cluster.waitUntil(() -> {
+            first.getLog().getRanges().readRange(40, 41, RangeEncoding.BATCHES, WorkClass.BACKFILL, data -> {
+                if (data instanceof RangeData.Records records) {
+                    value.compareAndSet(null, records.data().getLong(RecordBatches.HEADER_SIZE));
+                }
+            });
+            return value.get() != null;
+        });
+
+        assertThat(value.get()).isEqualTo(40);
+    }
+
+    @Test
+    void readStopsAtABatchThatOnePeerContradictsUntilTheOtherResponds() throws IOException {
+        third.crash();
+        restartWithOldSegment(first, 40);
+
+        assertThat(first.readRange(0, 40)).isEqualTo(VALUES.subList(0, 40));
+        assertThatThrownBy(() -> first.readRange(40, 41)).hasMessageContaining("stopped at offset 40");
+        assertThat(first.readRange(41, 1_500)).isEqualTo(VALUES.subList(41, 1_500));
+
+        third.start();
+        cluster.publishImage();
+        assertThat(first.readCommitted()).isEqualTo(VALUES);
+    }
+
+    @Test
+    void oldSegmentsOfAllReplicasAreReadableAlsoWithoutPeers() throws IOException {
+        for (TestBroker broker : List.of(first, second, third)) {
+            restartWithOldSegment(broker, -1);
+        }
+        assertThat(second.readCommitted()).isEqualTo(VALUES);
+
+        second.crash();
+        third.crash();
+        assertThat(first.readCommitted()).isEqualTo(VALUES);
+    }
+
+    /** The scrub, which would rewrite the segment, does not run. */
+    private void restartWithOldSegment(TestBroker broker, long foreignOffset) throws IOException {
+        List<ByteBuf> batches = new ArrayList<>();
+        for (long offset = 0; offset < 100; offset++) {
+            PartitionLog log = broker.getLog();
+            long batchOffset = offset;
+            cluster.waitUntil(() -> ReadStatus.OK
+                    == log.read(
+                            batchOffset,
+                            batchOffset + 1,
+                            TestBroker.BATCH_SIZE,
+                            true,
+                            (source, index, length, _) -> batches.add(Unpooled.buffer().writeBytes(source, index, length))));
+        }
+        if (foreignOffset >= 0) {
+            ByteBuf foreign = broker.createBatch(-1, RecordBatches.NO_PRODUCER_ID, -1, -1);
+            RecordBatches.setPosition(foreign, 0, 0, foreignOffset);
+            batches.set((int) foreignOffset, foreign);
+        }
+        OldSegments.replaceBatches(broker.getLog(), broker.fileSystem, broker.directory.getPath(), batches);
+        cluster.scheduler.runForMs(1_000);
+        broker.crash();
+        broker.storageConfig = broker.storageConfig.withScrub(StorageConfig.Scrub.DISABLED);
+        broker.start();
+        cluster.electLeader(1, List.of(1, 2, 3));
     }
 
     private boolean auditRange(TestBroker broker) {

@@ -58,6 +58,10 @@ public interface LogRanges {
     void readRange(
             long offset, long endOffset, RangeEncoding encoding, WorkClass workClass, Consumer<RangeData> callback);
 
+    /** Like {@link #readRange}, but also returns batches that the {@link ReadAuditor} has not passed. */
+    void readUnauditedRange(
+            long offset, long endOffset, RangeEncoding encoding, WorkClass workClass, Consumer<RangeData> callback);
+
     /** Both offsets are batch boundaries. The writer accepts no data above the present committed offset. */
     RangeWriter createWriter(long startOffset, long endOffset, WorkClass workClass);
 
@@ -124,6 +128,9 @@ public interface LogRanges {
 
     @Nullable
     RangeAuditor getAuditor();
+
+    /** From now on, a read of a segment without trailers waits for {@code auditor}. */
+    void setReadAuditor(ReadAuditor auditor);
 
     /** Whether a crash could undo a replacement. */
     boolean hasUndurableReplacement();

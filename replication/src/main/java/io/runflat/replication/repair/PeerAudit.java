@@ -20,15 +20,16 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongConsumer;
+import java.util.Collections;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Compares one range of a log with the other replicas, about 1 MiB at a time. A batch stays if a peer has the same one.
  * It is replaced if two peers agree on another batch with its offsets and record count, which compaction cannot
- * explain. Any other batch stays once every replica has responded. Owned by the shard's event loop.
+ * explain. The audit ends before a batch that only one peer contradicts in that way, or that no two peers agree on. Any
+ * other batch stays, for a rewrite only once every replica has responded. Owned by the shard's event loop.
  */
 final class PeerAudit {
     private static final Logger LOG = LoggerFactory.getLogger(PeerAudit.class);
@@ -37,37 +38,63 @@ final class PeerAudit {
     private final PartitionLog log;
     private final RangePeers peers;
     private final long endOffset;
-    private final Consumer<Boolean> callback;
+    private final Scope scope;
+    private final LongConsumer onConflict;
+    private final LongConsumer callback;
 
-    PeerAudit(ReplicaState replica, Transport transport, long endOffset, Consumer<Boolean> callback) {
+    enum Scope {
+        /** The whole range, before its rewrite. */
+        REWRITE,
+        /** One read's worth, with the replicas that respond. */
+        READ
+    }
+
+    /**
+     * @param onConflict receives the offset of a batch that the audit can neither confirm nor replace
+     * @param callback receives the end of the audited offsets
+     */
+    PeerAudit(
+            ReplicaState replica,
+            Transport transport,
+            long endOffset,
+            Scope scope,
+            LongConsumer onConflict,
+            LongConsumer callback) {
         this.replica = replica;
         this.log = replica.getLog();
         this.peers = new RangePeers(replica, transport, RangeFetcher.BACKFILL_TIMEOUT_MS);
         this.endOffset = endOffset;
+        this.scope = scope;
+        this.onConflict = onConflict;
         this.callback = callback;
     }
 
     void auditFrom(long offset) {
-        log.getRanges().readRange(offset, endOffset, RangeEncoding.BATCHES, WorkClass.SCRUB, data -> {
+        if (scope == Scope.READ && replica.getInfo().replicas().size() == 1) {
+            replica.getShard().getLoop().execute(() -> finishAudit(endOffset));
+            return;
+        }
+        WorkClass workClass = scope == Scope.READ ? WorkClass.REPLAY : WorkClass.SCRUB;
+        log.getRanges().readUnauditedRange(offset, endOffset, RangeEncoding.BATCHES, workClass, data -> {
             if (data instanceof RangeData.Records records) {
                 new Comparison(records).queryNextPeer();
             } else {
-                finishAudit(false);
+                finishAudit(offset);
             }
         });
     }
 
     private void continueAudit(long offset) {
-        if (offset < endOffset) {
+        if (offset < endOffset && scope == Scope.REWRITE) {
             auditFrom(offset);
         } else {
-            finishAudit(true);
+            finishAudit(offset);
         }
     }
 
-    private void finishAudit(boolean isAudited) {
+    private void finishAudit(long auditedEndOffset) {
         peers.closeConnection();
-        callback.accept(isAudited);
+        callback.accept(auditedEndOffset);
     }
 
     /** Copies the valid batches that have records, and indexes them by base offset. */
@@ -148,21 +175,32 @@ final class PeerAudit {
 
         private void completeComparison() {
             for (ByteBuf batch : unconfirmedBatches.values()) {
-                ByteBuf replacement = findReplacement(batch);
+                List<ByteBuf> candidates = listContradictingBatches(batch);
+                ByteBuf replacement = candidates.stream()
+                        .filter(candidate -> Collections.frequency(candidates, candidate) > 1)
+                        .findFirst()
+                        .orElse(null);
+                long baseOffset = RecordBatches.getBaseOffset(batch, 0);
                 if (replacement != null) {
                     replaceBatch(replacement);
                     return;
                 }
+                if (!candidates.isEmpty()) {
+                    onConflict.accept(baseOffset);
+                    finishAudit(baseOffset);
+                    return;
+                }
             }
             if (unconfirmedBatches.isEmpty()
+                    || scope == Scope.READ
                     || respondedPeerCount >= replica.getInfo().replicas().size() - 1) {
                 continueAudit(readEndOffset);
             } else {
-                finishAudit(false);
+                finishAudit(unconfirmedBatches.firstKey());
             }
         }
 
-        private @Nullable ByteBuf findReplacement(ByteBuf batch) {
+        private List<ByteBuf> listContradictingBatches(ByteBuf batch) {
             List<ByteBuf> candidates = new ArrayList<>();
             for (NavigableMap<Long, ByteBuf> copy : peerCopies) {
                 ByteBuf candidate = copy.get(RecordBatches.getBaseOffset(batch, 0));
@@ -170,13 +208,10 @@ final class PeerAudit {
                         && RecordBatches.getEndOffset(candidate, 0) == RecordBatches.getEndOffset(batch, 0)
                         && RecordBatches.getLeaderEpoch(candidate, 0) == RecordBatches.getLeaderEpoch(batch, 0)
                         && RecordBatches.getRecordCount(candidate, 0) == RecordBatches.getRecordCount(batch, 0)) {
-                    if (candidates.contains(candidate)) {
-                        return candidate;
-                    }
                     candidates.add(candidate);
                 }
             }
-            return null;
+            return candidates;
         }
 
         private void replaceBatch(ByteBuf batch) {
@@ -190,7 +225,7 @@ final class PeerAudit {
                             LOG.warn("Replaced the batch of {} at {}, which differed from two peers", replica, range);
                             auditFrom(unconfirmedBatches.firstKey());
                         } else {
-                            finishAudit(false);
+                            finishAudit(unconfirmedBatches.firstKey());
                         }
                     }));
         }

@@ -1,5 +1,8 @@
 package io.runflat.replication.repair;
 
+import java.util.function.LongConsumer;
+import io.runflat.storage.OffsetRange;
+import io.runflat.storage.LogRanges;
 import io.runflat.common.CodeProbes;
 import io.runflat.replication.state.ReplicaState;
 import java.util.List;
@@ -23,6 +26,7 @@ public final class RangeFetcher {
     private @Nullable Sweeps sweeps;
 
     private @Nullable LogStartPoll logStartPoll;
+    private long reportedConflictOffset = -1;
     private boolean stopped;
 
     private final class Sweeps {
@@ -54,11 +58,26 @@ public final class RangeFetcher {
     public RangeFetcher(ReplicaState replica, RangeFetchScheduler scheduler) {
         this.replica = replica;
         this.scheduler = scheduler;
-        replica.getLog()
-                .getRanges()
-                .setAuditor(
-                        (range, callback) -> new PeerAudit(replica, scheduler.transport, range.endOffset(), callback)
-                                .auditFrom(range.startOffset()));
+        LogRanges ranges = replica.getLog().getRanges();
+        ranges.setAuditor((range, callback) -> startAudit(
+                range, PeerAudit.Scope.REWRITE, endOffset -> callback.accept(endOffset >= range.endOffset())));
+        ranges.setReadAuditor((range, callback) -> startAudit(range, PeerAudit.Scope.READ, callback));
+    }
+
+    private void startAudit(OffsetRange range, PeerAudit.Scope scope, LongConsumer callback) {
+        new PeerAudit(replica, scheduler.transport, range.endOffset(), scope, this::reportConflict, callback)
+                .auditFrom(range.startOffset());
+    }
+
+    private void reportConflict(long offset) {
+        if (offset != reportedConflictOffset) {
+            reportedConflictOffset = offset;
+            LOG.error(
+                    "The replicas of {} have different batches at offset {}, and no two agree. Consumers get a retriable error"
+                            + " there, until another replica responds, they seek past it or the records are deleted",
+                    replica,
+                    offset);
+        }
     }
 
     /** Starts at once if the log has a damaged or an absent range. */

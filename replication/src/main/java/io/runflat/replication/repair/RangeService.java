@@ -1,5 +1,7 @@
 package io.runflat.replication.repair;
 
+import java.util.function.Consumer;
+import io.runflat.storage.WorkClass;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
@@ -102,13 +104,15 @@ public final class RangeService implements ConnectionListener {
                 : request.offset();
         RangeEncoding encoding =
                 request.purpose().allowsCompressedBlocks() ? RangeEncoding.STORED : RangeEncoding.BATCHES;
-        log.getRanges()
-                .readRange(
-                        offset,
-                        request.endOffset(),
-                        encoding,
-                        request.purpose().getWorkClass(),
-                        data -> completeResponse(response, createResponse(log, offset, request.endOffset(), data)));
+        WorkClass workClass = request.purpose().getWorkClass();
+        Consumer<RangeData> callback =
+                data -> completeResponse(response, createResponse(log, offset, request.endOffset(), data));
+        if (request.purpose() == Purpose.COMPACTION) {
+            // Audits use this purpose, and two of them would wait for each other.
+            log.getRanges().readUnauditedRange(offset, request.endOffset(), encoding, workClass, callback);
+        } else {
+            log.getRanges().readRange(offset, request.endOffset(), encoding, workClass, callback);
+        }
     }
 
     private static RangeResponse createResponse(PartitionLog log, long offset, long endOffset, RangeData data) {

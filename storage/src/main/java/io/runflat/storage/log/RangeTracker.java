@@ -1,5 +1,8 @@
 package io.runflat.storage.log;
 
+import io.runflat.storage.ReadStatus;
+import io.runflat.storage.ReadAuditor;
+import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
@@ -45,6 +48,7 @@ final class RangeTracker implements LogRanges {
 
     private long requiredCleanOffset;
     private @Nullable RangeAuditor auditor;
+    private @Nullable AuditGate auditGate;
     private @Nullable RemoteRangeTracker remote;
 
     RangeTracker(JournaledLog log, DamageTracker damage, ColdLogReader coldReader) {
@@ -176,7 +180,38 @@ final class RangeTracker implements LogRanges {
     @Override
     public void readRange(
             long offset, long endOffset, RangeEncoding encoding, WorkClass workClass, Consumer<RangeData> callback) {
+        long firstOffset = Math.max(offset, state.getStartOffset());
+        Runnable read = () -> reader.readRange(
+                offset, Math.min(endOffset, findReadLimit(firstOffset)), encoding, workClass, callback);
+        if (auditGate != null && auditGate.findReadLimit(firstOffset) == firstOffset) {
+            auditGate.awaitAudit(firstOffset, read);
+        } else {
+            read.run();
+        }
+    }
+
+    @Override
+    public void readUnauditedRange(
+            long offset, long endOffset, RangeEncoding encoding, WorkClass workClass, Consumer<RangeData> callback) {
         reader.readRange(offset, endOffset, encoding, workClass, callback);
+    }
+
+    /** See {@link AuditGate#findReadLimit}. */
+    long findReadLimit(long offset) {
+        return auditGate == null ? Long.MAX_VALUE : auditGate.findReadLimit(offset);
+    }
+
+    /** See {@link AuditGate#requestAudit}. */
+    ReadStatus requestAudit(long offset) {
+        return Objects.requireNonNull(auditGate).requestAudit(offset);
+    }
+
+    /** A log that has no segment without trailers never gets one. */
+    @Override
+    public void setReadAuditor(ReadAuditor readAuditor) {
+        boolean needsAudits = state.extents.getExtents().stream()
+                .anyMatch(extent -> extent.isHeld() && !extent.segment().hasTrailers());
+        auditGate = needsAudits ? new AuditGate(log, readAuditor) : null;
     }
 
     @Override

@@ -79,7 +79,7 @@ final class SegmentRewrite {
             abortRewrite(onFinished);
             return;
         }
-        log.ranges.readRange(offset, range.endOffset(), RangeEncoding.STORED, WorkClass.SCRUB, data -> {
+        log.ranges.readUnauditedRange(offset, range.endOffset(), RangeEncoding.STORED, WorkClass.SCRUB, data -> {
             // At new damage, the data may come from the tail, which is not compacted.
             if (data instanceof RangeData.Records records
                     && records.times().compaction().equals(source.segment().compaction())) {

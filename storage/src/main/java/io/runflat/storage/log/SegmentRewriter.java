@@ -11,6 +11,8 @@ import java.util.SequencedSet;
  */
 final class SegmentRewriter {
     private static final long AUDIT_RETRY_INTERVAL_MS = 500;
+    /** A batch on which the replicas disagree fails every audit. */
+    private static final long MAX_AUDIT_RETRY_INTERVAL_MS = 30_000;
 
     private final ShardResources shard;
     private final ScrubPacer pacer;
@@ -20,6 +22,7 @@ final class SegmentRewriter {
     private long nextOffset;
 
     private long nextAttemptMs = Long.MIN_VALUE;
+    private long retryIntervalMs = AUDIT_RETRY_INTERVAL_MS;
 
     SegmentRewriter(ShardResources shard, ScrubPacer pacer) {
         this.shard = shard;
@@ -48,9 +51,11 @@ final class SegmentRewriter {
                 OffsetRange range = rewrite.getRange();
                 auditor.auditRange(range, isAudited -> {
                     if (isAudited) {
+                        retryIntervalMs = AUDIT_RETRY_INTERVAL_MS;
                         rewriteRange(log, range, onFinished);
                     } else {
                         postponeLog();
+                        retryIntervalMs = Math.min(2 * retryIntervalMs, MAX_AUDIT_RETRY_INTERVAL_MS);
                         onFinished.run();
                     }
                 });
@@ -76,6 +81,6 @@ final class SegmentRewriter {
     private void postponeLog() {
         logs.addLast(logs.removeFirst());
         nextOffset = 0;
-        nextAttemptMs = shard.getTickTimeMs() + AUDIT_RETRY_INTERVAL_MS;
+        nextAttemptMs = shard.getTickTimeMs() + retryIntervalMs;
     }
 }

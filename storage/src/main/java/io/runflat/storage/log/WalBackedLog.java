@@ -358,6 +358,10 @@ final class WalBackedLog implements PartitionLog {
         int readBytes = 0;
         while (nextOffset < endOffset) {
             Chunk tailChunk = state.findTailChunk(nextOffset);
+            long limitOffset = tailChunk != null ? endOffset : Math.min(endOffset, ranges.findReadLimit(nextOffset));
+            if (limitOffset == nextOffset) {
+                return readBytes > 0 ? ReadStatus.OK : ranges.requestAudit(nextOffset);
+            }
             Chunk chunk = tailChunk != null ? tailChunk : coldReader.findChunk(nextOffset);
             if (chunk == null) {
                 return readBytes > 0 ? ReadStatus.OK : coldReader.startRead(nextOffset, sink.getRequester());
@@ -374,7 +378,7 @@ final class WalBackedLog implements PartitionLog {
                 readBytes += RecordBatches.HEADER_SIZE;
                 continue;
             }
-            int end = chunk.findRunEnd(start, endOffset, maxBytes - readBytes, allowOversizedBatch && readBytes == 0);
+            int end = chunk.findRunEnd(start, limitOffset, maxBytes - readBytes, allowOversizedBatch && readBytes == 0);
             if (end == start) {
                 break;
             }
