@@ -13,11 +13,16 @@ As a check for false findings, 0.2.0 wrote 484 MB of plain, compressed, large an
 **Cost.** Only for old segments, and not measured: each read also loads the index and at least one interval of 128 KiB, and checksums it twice. A corrupt range starts at the index entry before the corrupt batch,
 so up to 128 KiB more is unreadable if no replica has a good copy.
 
-**Still open.** The foreign bytes have equal offsets, epochs and sizes, cut no batch, and leave the highest timestamp at each index entry unchanged; or the index is lost too.
-Every file is then what the old release would have written for the foreign records, so no local check can tell the two apart. `foreignBlockWithEqualTimestampsThatCutsNoBatchIsNotServed` is expected to fail.
+## Foreign bytes that match the index
 
-| Not built | Why |
-|---|---|
-| Checksums recorded at the first scrub, or a rewrite at the upgrade | They would certify a block that is already foreign. They would catch a later misdirected write, for a new kind of file or a copy of all data |
-| Producer sequences | The directory remembers five batches per producer, and none without idempotence |
-| Comparing each cold read with a peer | It needs a third copy to decide, and stops reads while peers are down |
+They have equal offsets, epochs and sizes, cut no batch, and leave the highest timestamp at each index entry unchanged. Only peers can reveal them, and only the scrub [asked those](../decisions/segment-rewrite.md).
+So they were served and copied until then. A batch that only one peer contradicted was certified by the rewrite, without a log line.
+
+**Fix.** `AuditGate` lets a consumer, a follower, a backfill, an upload or compaction read such a segment only after an audit of those offsets, which the read starts. An audit ends before a batch without a majority.
+
+**Tests.** `PeerAuditTest`. `foreignBatchIsNotServedBeforeTheAudit` had put its batch into a segment with trailers, which no audit covers, and now writes an old one.
+`keepsABatchWithoutAMajority` expected the certification, and is now `neitherReplacesNorConfirmsABatchWithoutAMajority`.
+
+**Cost.** Not measured: the first read of old data after a start reads it twice locally and once from a peer. With two replicas, a conflict stops reads of that batch on both.
+
+**Limits.** A read does not wait for peers that are down, since a sole survivor must still serve and be copied. A timestamp lookup, and a peer's key map for compaction, read without an audit.

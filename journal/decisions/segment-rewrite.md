@@ -28,6 +28,7 @@ One equal peer confirms a batch, so the second is asked only after a difference.
 | Exchange digests | Less traffic, but a new message, and no comparison with a peer on 0.3.0 |
 | Mark the range as corrupt and let the repair run | The next recheck finds the block intact and clears the mark |
 | Read the peer's batches with the request that compaction uses, and replace the one batch (chosen) | No new message. The old data crosses the network once |
-| Delay reads of old segments until their audit | Closes the remaining window, but a replay after the upgrade would wait for days, or for a peer that is down. Not built; the window is a known issue |
+| Delay reads of old segments until the scrub's audit | A replay after the upgrade would wait for days, or for a peer that is down |
+| A read audits its own offsets, with the peers that respond (chosen) | Closes the window while any peer with a good copy runs. The result is kept in memory, and certifies nothing |
 
 The audit is tested on the simulated disk, with a valid foreign batch. It was not run against a real misdirected write.

@@ -1,6 +1,5 @@
 package io.runflat.integration;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +27,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The verdicts of the mirror check. One broker is both clusters, and the tests write what MirrorMaker would. */
 @Timeout(300)
@@ -292,7 +292,8 @@ class MirrorCheckIT {
     }
 
     private List<String> findProblems() throws Exception {
-        return MirrorCheck.checkFlow(new MirrorFlow(entries, "a", "b"), topic::equals, topic::equals, MirrorCheck.Scope.ALL_RECORDS)
+        return MirrorCheck.checkFlow(
+                        new MirrorFlow(entries, "a", "b"), topic::equals, topic::equals, MirrorCheck.Scope.ALL_RECORDS)
                 .problems();
     }
 }

@@ -1,22 +1,22 @@
 package io.runflat.replication;
 
-import io.runflat.storage.log.OldSegments;
-import io.runflat.storage.StorageConfig;
-import io.runflat.storage.RangeEncoding;
-import io.runflat.storage.RangeData;
-import io.runflat.storage.ReadStatus;
-import io.runflat.storage.PartitionLog;
-import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.OffsetRange;
+import io.runflat.storage.PartitionLog;
+import io.runflat.storage.RangeData;
+import io.runflat.storage.RangeEncoding;
 import io.runflat.storage.RangeWriter;
+import io.runflat.storage.ReadStatus;
+import io.runflat.storage.StorageConfig;
 import io.runflat.storage.WorkClass;
+import io.runflat.storage.log.OldSegments;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
@@ -142,7 +142,8 @@ class PeerAuditTest {
                             batchOffset + 1,
                             TestBroker.BATCH_SIZE,
                             true,
-                            (source, index, length, _) -> batches.add(Unpooled.buffer().writeBytes(source, index, length))));
+                            (source, index, length, _) ->
+                                    batches.add(Unpooled.buffer().writeBytes(source, index, length))));
         }
         if (foreignOffset >= 0) {
             ByteBuf foreign = broker.createBatch(-1, RecordBatches.NO_PRODUCER_ID, -1, -1);

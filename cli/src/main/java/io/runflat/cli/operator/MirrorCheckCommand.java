@@ -98,7 +98,9 @@ final class MirrorCheckCommand extends OperatorCommand {
             output.printf(
                     "%s: %d topics, %d partitions and the offsets of %d groups.%n",
                     comparesEndsOnly ? "The ends of the copy match" : "The copy is complete",
-                    report.topicCount(), report.partitionCount(), report.groupCount());
+                    report.topicCount(),
+                    report.partitionCount(),
+                    report.groupCount());
         } else {
             output.println("The copy is not complete:");
             printItems(

@@ -54,8 +54,10 @@ final class KeyComparison {
     /** Returns false if the keys exceed the limit. */
     private boolean tryCompareKeys(List<ComparedLogs> logs, long hashMask, long hashBits) {
         keyCount = 0;
-        var originals = readLastRecords(source, logs.stream().map(ComparedLogs::source).toList(), hashMask, hashBits);
-        var copies = readLastRecords(target, logs.stream().map(ComparedLogs::copy).toList(), hashMask, hashBits);
+        var originals =
+                readLastRecords(source, logs.stream().map(ComparedLogs::source).toList(), hashMask, hashBits);
+        var copies =
+                readLastRecords(target, logs.stream().map(ComparedLogs::copy).toList(), hashMask, hashBits);
         if (keyCount > maxKeyCount) {
             return false;
         }

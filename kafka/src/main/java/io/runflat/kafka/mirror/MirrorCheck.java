@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>MirrorMaker commits its position in a partition in one transaction with the copies, so a copy is complete if no
  * committed record follows the position. A position names neither log's identity. The source's first and last records
- * must therefore be in the copy too, which fails if either log was created again or the copy has lost its start. A
- * copy that passes these quick checks is then compared record by record.
+ * must therefore be in the copy too, which fails if either log was created again or the copy has lost its start. A copy
+ * that passes these quick checks is then compared record by record.
  */
 public final class MirrorCheck {
     /**
@@ -56,7 +56,8 @@ public final class MirrorCheck {
     }
 
     /** @throws IOException if a cluster cannot be read, or {@code topicFilter} selects no topic */
-    public static MirrorReport checkFlow(MirrorFlow flow, Predicate<String> topicFilter, Predicate<String> groupFilter, Scope scope)
+    public static MirrorReport checkFlow(
+            MirrorFlow flow, Predicate<String> topicFilter, Predicate<String> groupFilter, Scope scope)
             throws IOException, InterruptedException {
         try (Admin sourceAdmin = Admin.create(flow.createClientSettings(flow.sourceAlias(), "admin"));
                 Admin targetAdmin = Admin.create(flow.createClientSettings(flow.targetAlias(), "admin"));
@@ -214,26 +215,36 @@ public final class MirrorCheck {
                 .keySet()
                 .removeAll(
                         source.getReader().findFirstRecords(successorSearches).keySet());
-        unmatched.forEach((partition, first) ->
-                rejectCopy(partition, ComparedLogs.describeMissingRecord(first)));
+        unmatched.forEach((partition, first) -> rejectCopy(partition, ComparedLogs.describeMissingRecord(first)));
     }
 
     private void compareRecords() {
         Map<TopicPartition, Long> sourceStarts = source.getReader().readStartOffsets(copies.keySet());
         Map<TopicPartition, Long> copyStarts = target.getReader()
-                .readStartOffsets(copies.keySet().stream().map(this::getCopyPartition).toList());
+                .readStartOffsets(
+                        copies.keySet().stream().map(this::getCopyPartition).toList());
         List<ComparedLogs> sequences = new ArrayList<>();
         List<ComparedLogs> compacted = new ArrayList<>();
         copies.forEach((partition, copy) -> {
             TopicPartition copyPartition = getCopyPartition(partition);
             ComparedLogs logs = new ComparedLogs(
-                    new ComparedLogs.Log(partition, getValue(sourceStarts, partition), copy.sourceEnd().stableOffset()),
-                    new ComparedLogs.Log(copyPartition, getValue(copyStarts, copyPartition), copy.copyEnd().stableOffset()),
+                    new ComparedLogs.Log(
+                            partition,
+                            getValue(sourceStarts, partition),
+                            copy.sourceEnd().stableOffset()),
+                    new ComparedLogs.Log(
+                            copyPartition,
+                            getValue(copyStarts, copyPartition),
+                            copy.copyEnd().stableOffset()),
                     copy.minTimestamp());
             (copy.isCompacted() ? compacted : sequences).add(logs);
         });
         SequenceComparison.compareLogs(source.getReader(), target.getReader(), sequences, this::rejectCopy);
-        new KeyComparison(source.getReader(), target.getReader(), Runtime.getRuntime().maxMemory(), this::rejectCopy)
+        new KeyComparison(
+                        source.getReader(),
+                        target.getReader(),
+                        Runtime.getRuntime().maxMemory(),
+                        this::rejectCopy)
                 .compareLogs(compacted);
     }
 

@@ -10,8 +10,7 @@ import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /** A record with hashes in place of its key, value and headers, so that millions fit the heap. */
-record RecordSummary(
-        long offset, long timestamp, boolean hasKey, long keyHash, boolean isTombstone, long contentHash) {
+record RecordSummary(long offset, long timestamp, boolean hasKey, long keyHash, boolean isTombstone, long contentHash) {
     private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(RecordSummary::createDigest);
 
     static RecordSummary summarizeRecord(ConsumerRecord<byte[], byte[]> record) {

@@ -99,8 +99,8 @@ final class SequenceComparison {
         source.scanRecords(
                 startOffsets,
                 endOffsets,
-                (partition, record) ->
-                        getValue(byPartition, partition).addOriginal(RecordSummary.summarizeRecord(record), windowSize));
+                (partition, record) -> getValue(byPartition, partition)
+                        .addOriginal(RecordSummary.summarizeRecord(record), windowSize));
     }
 
     private static void readCopies(LogReader target, List<SequenceComparison> comparisons) {

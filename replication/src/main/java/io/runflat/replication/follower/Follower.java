@@ -381,7 +381,8 @@ public final class Follower implements LogComparison.Listener {
 
     /**
      * Only the leader's message marks a range as stale, so it must be durably replaced before this replica can win an
-     * election. The leader may know nothing of the purges in its remote ranges, so this log's copies of those are evicted.
+     * election. The leader may know nothing of the purges in its remote ranges, so this log's copies of those are
+     * evicted.
      */
     boolean isAdmissionDeferred() {
         LogRanges ranges = log.getRanges();
@@ -390,8 +391,9 @@ public final class Follower implements LogComparison.Listener {
                 && !replica.isAdmitted()
                 && replica.findRemoteStore() != null
                 && ranges.getRemote().evictStaleRanges(initialEndOffset);
-        admissionDeferred = (hasEvicted || ranges.findStaleRange(0) != null || (wasDeferred && ranges.hasUndurableReplacement()))
-                && !replica.isAdmitted();
+        admissionDeferred =
+                (hasEvicted || ranges.findStaleRange(0) != null || (wasDeferred && ranges.hasUndurableReplacement()))
+                        && !replica.isAdmitted();
         if (admissionDeferred && !wasDeferred) {
             CodeProbes.recordHit("replication.stale_admission_deferred");
             subscribeTimeMs = shard.getTimeMs() + CLEAN_OFFSET_REFRESH_MS;

@@ -230,7 +230,9 @@ final class OutboundStream implements ReplicationSender.Stream {
             }
             // Before any data, so that a follower with stale ranges never reports that it is complete.
             LogRanges ranges = log.getRanges();
-            if (replica.getTopic().config().isCompacted() || ranges.getCompactedEndOffset() > 0 || ranges.getPurgeOffset() > 0) {
+            if (replica.getTopic().config().isCompacted()
+                    || ranges.getCompactedEndOffset() > 0
+                    || ranges.getPurgeOffset() > 0) {
                 LeaderMessages.writeCompactionOffsets(message, id, ranges.getPurgeOffset(), ranges.getCleanOffset());
             }
         }

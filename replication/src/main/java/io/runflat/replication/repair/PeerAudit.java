@@ -16,12 +16,12 @@ import io.runflat.storage.WorkClass;
 import io.runflat.storage.WriteTimes;
 import io.runflat.transport.Transport;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
-import java.util.Collections;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

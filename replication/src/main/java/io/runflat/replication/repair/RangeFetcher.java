@@ -1,11 +1,11 @@
 package io.runflat.replication.repair;
 
-import java.util.function.LongConsumer;
-import io.runflat.storage.OffsetRange;
-import io.runflat.storage.LogRanges;
 import io.runflat.common.CodeProbes;
 import io.runflat.replication.state.ReplicaState;
+import io.runflat.storage.LogRanges;
+import io.runflat.storage.OffsetRange;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,7 +1,5 @@
 package io.runflat.replication.repair;
 
-import java.util.function.Consumer;
-import io.runflat.storage.WorkClass;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
@@ -16,10 +14,12 @@ import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RangeData;
 import io.runflat.storage.RangeEncoding;
+import io.runflat.storage.WorkClass;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.runflat.replication.shard;
 
-import java.util.Map;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
@@ -9,6 +8,7 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Decides which partitions may have their last copy among the files that a directory's recovery could not use. */
@@ -20,7 +20,10 @@ final class QuarantineRelease {
 
     /** {@code verifiedCopies} are the results of the {@link QuarantineVerifier}. */
     static Set<PartitionId> findUnconfirmedPartitions(
-            ClusterImage image, int brokerId, List<DirectoryId> directoryIds, Map<PartitionId, List<PeerCopy>> verifiedCopies) {
+            ClusterImage image,
+            int brokerId,
+            List<DirectoryId> directoryIds,
+            Map<PartitionId, List<PeerCopy>> verifiedCopies) {
         Set<PartitionId> unconfirmed = new HashSet<>();
         for (TopicInfo topic : image.topics().values()) {
             for (int index = 0; index < topic.partitions().size(); index++) {
@@ -57,11 +60,13 @@ final class QuarantineRelease {
             int brokerId,
             Map<PartitionId, List<PeerCopy>> verifiedCopies) {
         List<PeerCopy> copies = verifiedCopies.get(partitionId);
-        return copies != null && listWholePeers(image, partitionId, info, brokerId).containsAll(copies);
+        return copies != null
+                && listWholePeers(image, partitionId, info, brokerId).containsAll(copies);
     }
 
     /** Returns the other ISR members that are complete and undamaged. */
-    static List<PeerCopy> listWholePeers(ClusterImage image, PartitionId partitionId, PartitionInfo info, int brokerId) {
+    static List<PeerCopy> listWholePeers(
+            ClusterImage image, PartitionId partitionId, PartitionInfo info, int brokerId) {
         return info.isr().stream()
                 .filter(id -> id != brokerId && isWhole(image, partitionId, info, id))
                 .sorted()

@@ -1,6 +1,5 @@
 package io.runflat.replication.shard;
 
-import java.util.Map;
 import io.runflat.common.Clock;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.EventLoop;
@@ -32,7 +31,7 @@ import io.runflat.storage.RemoteLogStore;
 import io.runflat.transport.Transport;
 import io.runflat.transport.multiplex.Multiplexer;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +38,11 @@ final class ShardLogs {
     private final Map<PartitionLog, Object> copyTokens = new HashMap<>();
 
     /** All shards share {@code verifiedCopies}, which must be thread-safe. */
-    ShardLogs(ShardContext shard, int shardIndex, List<DataDirectory> directories, Map<PartitionId, List<PeerCopy>> verifiedCopies) {
+    ShardLogs(
+            ShardContext shard,
+            int shardIndex,
+            List<DataDirectory> directories,
+            Map<PartitionId, List<PeerCopy>> verifiedCopies) {
         this.verifiedCopies = verifiedCopies;
         this.shard = shard;
         this.shardIndex = shardIndex;

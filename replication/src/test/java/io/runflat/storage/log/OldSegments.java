@@ -23,8 +23,8 @@ public final class OldSegments {
     private OldSegments() {}
 
     /** Replaces the committed offsets of {@code batches}. The log reads the segment as an old one after a restart. */
-    public static void replaceBatches(
-            PartitionLog log, FileSystem fileSystem, Path directory, List<ByteBuf> batches) throws IOException {
+    public static void replaceBatches(PartitionLog log, FileSystem fileSystem, Path directory, List<ByteBuf> batches)
+            throws IOException {
         ByteBuf content = Unpooled.buffer().writeZero(HEADER_BYTES);
         batches.forEach(batch -> content.writeBytes(batch.duplicate()));
         long baseOffset = RecordBatches.getBaseOffset(batches.getFirst(), 0);

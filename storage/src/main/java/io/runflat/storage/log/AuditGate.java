@@ -32,7 +32,9 @@ final class AuditGate {
         this.auditor = auditor;
     }
 
-    /** Returns the offset before which a read of the extent at {@code offset} must end. A read reports damage itself. */
+    /**
+     * Returns the offset before which a read of the extent at {@code offset} must end. A read reports damage itself.
+     */
     long findReadLimit(long offset) {
         Extent extent = log.state.extents.findExtent(offset);
         if (extent == null

@@ -327,7 +327,9 @@ final class ExtentMap {
                 holesByEndOffset.put(extent.endOffset(), extent);
                 staleEndOffset = Math.max(
                         staleEndOffset,
-                        Math.min(extent.endOffset(), extent.segment().compaction().cleanOffset()));
+                        Math.min(
+                                extent.endOffset(),
+                                extent.segment().compaction().cleanOffset()));
             }
         }
     }

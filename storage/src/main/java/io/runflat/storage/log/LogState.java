@@ -133,7 +133,9 @@ public final class LogState {
     /** Returns null if the tail lacks {@code offset}, or has records there that compaction has removed. */
     @Nullable
     Chunk findTailChunk(long offset) {
-        Extent extent = offset < Math.max(extents.getCompactedEndOffset(), extents.getStaleEndOffset()) ? extents.findExtent(offset) : null;
+        Extent extent = offset < Math.max(extents.getCompactedEndOffset(), extents.getStaleEndOffset())
+                ? extents.findExtent(offset)
+                : null;
         return extent != null
                         && (!extent.isHeld() || extent.segment().compaction().isCompacted())
                 ? null

@@ -71,7 +71,11 @@ final class PurgeGuard {
     }
 
     private long findPurgeOffset(long startOffset) {
-        return state.extents.listExtents(startOffset, Math.max(state.extents.getCompactedEndOffset(), state.extents.getStaleEndOffset())).stream()
+        return state
+                .extents
+                .listExtents(
+                        startOffset, Math.max(state.extents.getCompactedEndOffset(), state.extents.getStaleEndOffset()))
+                .stream()
                 .mapToLong(extent -> extent.segment()
                         .compaction()
                         .getPurgeOffset(Math.max(startOffset, extent.startOffset()), extent.endOffset()))

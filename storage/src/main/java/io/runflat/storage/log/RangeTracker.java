@@ -1,8 +1,5 @@
 package io.runflat.storage.log;
 
-import io.runflat.storage.ReadStatus;
-import io.runflat.storage.ReadAuditor;
-import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
@@ -18,6 +15,8 @@ import io.runflat.storage.RangeAuditor;
 import io.runflat.storage.RangeData;
 import io.runflat.storage.RangeEncoding;
 import io.runflat.storage.RangeWriter;
+import io.runflat.storage.ReadAuditor;
+import io.runflat.storage.ReadStatus;
 import io.runflat.storage.RemoteRanges;
 import io.runflat.storage.WorkClass;
 import io.runflat.storage.segment.Extent;
@@ -30,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

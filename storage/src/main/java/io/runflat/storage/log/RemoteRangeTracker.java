@@ -138,7 +138,8 @@ final class RemoteRangeTracker implements RemoteRanges {
                 covered != null && covered.startOffset() < endOffset;
                 covered = head.findCoveredRange(covered.endOffset())) {
             OffsetRange range = covered;
-            if (hasBatches(Math.max(range.startOffset(), state.getStartOffset()), Math.min(range.endOffset(), endOffset))) {
+            if (hasBatches(
+                    Math.max(range.startOffset(), state.getStartOffset()), Math.min(range.endOffset(), endOffset))) {
                 CodeProbes.recordHit("storage.stale_range_evicted");
                 absentRangeRemover.accept(() -> replaceWithHole(range, head, range.endOffset()));
                 hasEvicted = true;
@@ -299,7 +300,8 @@ final class RemoteRangeTracker implements RemoteRanges {
             CompactionState compaction = extent.segment().compaction();
             if (compaction.isCompacted()) {
                 cleanOffset = Math.max(cleanOffset, extent.isHeld() ? endOffset : compaction.cleanOffset());
-                purgeOffset = Math.max(purgeOffset, compaction.getPurgeOffset(extent.startOffset(), extent.endOffset()));
+                purgeOffset =
+                        Math.max(purgeOffset, compaction.getPurgeOffset(extent.startOffset(), extent.endOffset()));
             }
         }
         Segment hole = Segment.createHole(state.partitionId, range, sizeBytes, maxTimestampMs)
