@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -83,6 +84,8 @@ class MigrationIT {
         assertThat(runCheck("--exclude-topics", "__hidden").expectExitCode(0).readOutput())
                 .contains("10 topics, 11 partitions and the offsets of 2 groups", "kafka.truck-heartbeats");
 
+        assertThat(readCommittedOffsets("billing"))
+                .isEqualTo(Map.of("orders-0", (long) RECORD_COUNT, "expired-0", 0L, "compacted-0", 0L));
         assertThat(readValues(target, "orders")).isEqualTo(VALUES.subList(RECORD_COUNT, 2 * RECORD_COUNT));
         for (String topic : List.of("prices", "large", "compacted", "images", "stock.replica")) {
             assertThat(describeRecords(target, topic).equals(describeRecords(source, topic)))
@@ -266,6 +269,15 @@ class MigrationIT {
     private List<String> listTopics() throws Exception {
         try (Admin admin = target.createAdmin()) {
             return List.copyOf(admin.listTopics().names().get());
+        }
+    }
+
+    private Map<String, Long> readCommittedOffsets(String groupId) throws Exception {
+        try (Admin admin = target.createAdmin()) {
+            return admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata().get().entrySet().stream()
+                    .collect(Collectors.toMap(
+                            entry -> entry.getKey().toString(),
+                            entry -> entry.getValue().offset()));
         }
     }
 

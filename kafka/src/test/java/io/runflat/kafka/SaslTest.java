@@ -3,6 +3,7 @@ package io.runflat.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.PartitionId;
 import io.runflat.kafka.security.ScramKeys;
 import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.metadata.SecurityState;
@@ -25,6 +26,7 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
@@ -256,6 +258,42 @@ class SaslTest {
 
         assertThat(producer.isClosedWithin(100)).isTrue();
         assertThat(broker.getPartition(topic, 0).batches).isEmpty();
+    }
+
+    /** The Java client starts a re-authentication when it is about to write a request, and writes that afterwards. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void flushWaitsForTheBatchThatAReauthenticationDelays(boolean completes) {
+        var topic = broker.createTopic("events", 2);
+        logIn(client, "admin");
+        client.callApi(TestRequests.createProduce(topic, TestBatches.createBatch(100)), 12, ProduceResponseData.class);
+        selectMechanism(client, "PLAIN");
+        broker.scheduler.runForMs(200);
+        long flushTimeMs = broker.decompressionLoop.getClock().getMonotonicMs();
+        PartitionId partitionId = new PartitionId(topic.id(), 0);
+
+        assertThat(isFlushedWithin(1_000, new PartitionId(topic.id(), 1), flushTimeMs))
+                .isTrue();
+        assertThat(isFlushedWithin(1_000, partitionId, flushTimeMs)).isFalse();
+
+        if (completes) {
+            client.callApi(createToken("\0admin\0initial"), 2, SaslAuthenticateResponseData.class);
+            assertThat(isFlushedWithin(50, partitionId, flushTimeMs)).isFalse();
+            client.sendRequest(TestRequests.createProduce(topic, TestBatches.createBatch(100)), 12);
+        }
+        assertThat(isFlushedWithin(completes ? 200 : LIMITS.authenticationTimeoutMs(), partitionId, flushTimeMs))
+                .isTrue();
+        assertThat(broker.getPartition(topic, 0).batches).hasSize(completes ? 2 : 1);
+    }
+
+    private boolean isFlushedWithin(long timeoutMs, PartitionId partitionId, long flushTimeMs) {
+        for (long elapsedMs = 0; elapsedMs < timeoutMs; elapsedMs++) {
+            if (broker.clientInput.hasDispatchedInput(partitionId, flushTimeMs)) {
+                return true;
+            }
+            broker.scheduler.runForMs(1);
+        }
+        return false;
     }
 
     @Test

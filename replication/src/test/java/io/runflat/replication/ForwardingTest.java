@@ -86,11 +86,13 @@ class ForwardingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void uncommittedBatchesAreStoredOnceByTheNextLeader(int nextLeaderId) {
+    @CsvSource({"1,true", "2,false", "2,true", "3,false", "3,true"})
+    void uncommittedBatchesAreStoredOnceByTheNextLeader(int nextLeaderId, boolean isQuorumElection) {
         List<AppendResult> results = forwardUncommittedValues();
         results.addAll(forwardValues(3));
-        startQuorumElection();
+        if (isQuorumElection) {
+            startQuorumElection();
+        }
         cluster.electLeader(nextLeaderId, List.of(1, 2, 3));
         results.addAll(forwardValues(4));
         setFollowerDisksStalled(false);
@@ -99,6 +101,22 @@ class ForwardingTest {
                 .map(result -> cluster.waitForResult(result).baseOffset)
                 .containsExactly(0L, 1L, 2L, 3L);
         assertThat(cluster.getBroker(nextLeaderId).readCommitted()).containsExactly(1L, 2L, 3L, 4L);
+    }
+
+    /** Without a preparation, the former leader cannot tell its old input from the batches after a visit elsewhere. */
+    @Test
+    void uncommittedBatchesAreStoredOnceByTheirForwarderAfterADirectElection() {
+        List<AppendResult> results = forwardUncommittedValues();
+        results.addAll(forwardValues(3));
+        cluster.electLeader(1, List.of(1, 2, 3));
+        results.addAll(forwardValues(4));
+        setFollowerDisksStalled(false);
+        assertThat(results)
+                .map(result -> cluster.waitForResult(result).baseOffset)
+                .containsExactly(0L, 1L, -1L, -1L);
+
+        retryAtFormerLeader(3, 4);
+        assertThat(formerLeader.readCommitted()).containsExactly(1L, 2L, 3L, 4L);
     }
 
     /** The lost leader may have fenced the forwarder, so the next one appends none of its batches. */
@@ -371,8 +389,8 @@ class ForwardingTest {
     }
 
     /**
-     * A protocol limit. The brokers receive the same requests whether the client delayed its first batch, as during a
-     * re-authentication, or sent its second one to a former leader.
+     * A protocol limit. The brokers receive the same requests whether one client has delayed its first batch, or
+     * another client, which has not learned of the handover, has sent a later one. That client must not be rejected.
      */
     @ParameterizedTest
     @CsvSource({"1,2", "2,1"})
@@ -434,6 +452,22 @@ class ForwardingTest {
 
         assertThat(cluster.waitForResult(first).baseOffset).isEqualTo(1);
         assertThat(cluster.waitForResult(second).baseOffset).isEqualTo(2);
+        assertThat(formerLeader.readCommitted()).containsExactly(100L, 1L, 2L);
+    }
+
+    @Test
+    void reelectedLeaderWithASilentPredecessorDoesNotAppendAheadOfABatchThatItIsForwarding() {
+        sendBatch(formerLeader, createBatch(100));
+        leader.process.pause();
+        cluster.scheduler.runForMs(200);
+        AppendResult first = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
+        cluster.scheduler.runForMs(30);
+        cluster.electLeader(1, List.of(1, 3));
+        AppendResult second = formerLeader.appendFromClient(2, CONNECTION_ID);
+        assertThat(cluster.waitForResult(first).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(cluster.waitForResult(second).error).isEqualTo(PartitionError.EARLIER_BATCH_REJECTED);
+
+        retryAtFormerLeader(1, 2);
         assertThat(formerLeader.readCommitted()).containsExactly(100L, 1L, 2L);
     }
 
@@ -560,6 +594,15 @@ class ForwardingTest {
                 .map(result -> cluster.waitForResult(result).baseOffset)
                 .containsExactly(2L, 1L, 0L);
         assertThat(broker.readCommitted()).containsExactly(1L, 2L, 3L);
+    }
+
+    /** Retries on a new connection, after the Java client's backoff. */
+    private void retryAtFormerLeader(long... values) {
+        cluster.scheduler.runForMs(100);
+        for (long value : values) {
+            assertThat(cluster.waitForResult(formerLeader.appendBatch(createBatch(value), CONNECTION_ID + 1)).error)
+                    .isEqualTo(PartitionError.NONE);
+        }
     }
 
     private void startQuorumElection() {

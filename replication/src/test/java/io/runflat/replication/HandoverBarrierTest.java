@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -297,6 +298,37 @@ class HandoverBarrierTest {
         assertThat(reportCount).hasPositiveValue();
     }
 
+    /**
+     * A protocol limit. Broker 1 leads again, and broker 2 gets a batch 50 ms after it. The client has either followed
+     * outdated metadata to broker 2, or has sent that batch first.
+     */
+    @ParameterizedTest
+    @CsvSource({"1,2", "2,1"})
+    void batchAtTheLeaderInBetweenPrecedesOneThatArrivedWithinTheTransitTime(long directValue, long forwardedValue) {
+        returnLeadership();
+        AppendResult direct = formerLeader.appendFromClient(directValue, CONNECTION_ID);
+        cluster.scheduler.runForMs(50);
+
+        assertAcknowledged(leader.appendFromClient(forwardedValue, CONNECTION_ID), direct);
+        assertThat(formerLeader.readCommitted()).containsExactly(0L, forwardedValue, directValue);
+    }
+
+    /** The arrival times show that the client has followed outdated metadata. */
+    @Test
+    @ExpectedToFail(value = "outdated-metadata-passes-a-held-batch", withExceptions = AssertionError.class)
+    void laterBatchAtTheLeaderInBetweenDoesNotPassOneThatWaitsForAFlush() {
+        returnLeadership();
+        leader.setClientInput((_, _) -> false);
+        AppendResult first = formerLeader.appendFromClient(1, CONNECTION_ID);
+        cluster.scheduler.runForMs(500);
+        AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
+        cluster.scheduler.runForMs(500);
+        leader.setClientInput((_, _) -> true);
+
+        assertAcknowledged(first);
+        assertThat(cluster.waitForResult(second).baseOffset).isIn(AppendCallback.UNKNOWN_OFFSET, 2L);
+    }
+
     @Test
     void brokersOfProtocolVersion4KeepTheOrder() {
         cluster.network.setProtocolVersion(4);
@@ -443,6 +475,14 @@ class HandoverBarrierTest {
     private void electLeader(int brokerId) {
         cluster.electLeader(brokerId, List.of(1, 2, 3));
         cluster.scheduler.runForMs(100);
+    }
+
+    private void returnLeadership() {
+        for (int brokerId : List.of(2, 1)) {
+            requestHandover(brokerId);
+            completeHandover();
+            cluster.scheduler.runForMs(1_000);
+        }
     }
 
     private void storeSecondBatchWithoutFlush() {

@@ -126,9 +126,12 @@ public final class InputBarrier implements ClientInput {
             for (var iterator = activeInputs.iterator(); iterator.hasNext(); ) {
                 Input input = iterator.next();
                 InputProgress progress = input.getProgress();
-                InputProgress.State state = input.getInputState(polledNanos);
+                boolean isReauthenticating = progress.isReauthenticating(idleTimeMs);
+                InputProgress.State state =
+                        isReauthenticating ? InputProgress.State.MUTED : input.getInputState(polledNanos);
+                long minSendTimeMs = isReauthenticating ? Long.MIN_VALUE : input.getMinSendTimeMs();
                 if (progress.updateProgress(
-                        state, idleTimeMs, input.getMinSendTimeMs(), nowMs < stallEndMs, () -> captureAppends(input))) {
+                        state, idleTimeMs, minSendTimeMs, nowMs < stallEndMs, () -> captureAppends(input))) {
                     iterator.remove();
                     continue;
                 }

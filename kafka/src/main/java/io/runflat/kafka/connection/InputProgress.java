@@ -15,7 +15,7 @@ public final class InputProgress {
         EMPTY,
         /** The input waits only for a thread. */
         RUNNABLE,
-        /** The input waits for a quota. */
+        /** The input waits for a quota, or in the client for a re-authentication. */
         MUTED,
         /** The input may wait for memory or for earlier responses, and so for a held batch. */
         BLOCKED
@@ -43,6 +43,9 @@ public final class InputProgress {
 
     private BooleanSupplier isAppending = () -> false;
 
+    /** Until this time, the client may hold a batch that it had begun to send before its re-authentication. */
+    private long reauthenticationEndMs = Long.MIN_VALUE;
+
     /** Returns one of 64 bits. Topics that share one wait for each other's connections. */
     static long getTopicBit(TopicId topicId) {
         return 1L << ((topicId.hashCode() * 0x9E3779B9) >>> (Integer.SIZE - 6));
@@ -60,6 +63,14 @@ public final class InputProgress {
             topicMask |= getTopicBit(topicId);
             partitionMask |= getPartitionBit(partitionId);
         }
+    }
+
+    void setReauthenticationEndMs(long timeMs) {
+        reauthenticationEndMs = timeMs;
+    }
+
+    boolean isReauthenticating(long timeMs) {
+        return timeMs < reauthenticationEndMs;
     }
 
     long getTopicMask() {

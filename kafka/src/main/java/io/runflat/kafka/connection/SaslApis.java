@@ -8,6 +8,7 @@ import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.schedule.Workers;
 import io.runflat.kafka.security.ClientSession;
 import io.runflat.kafka.security.SaslStep;
+import io.runflat.replication.RejectionHistory;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
@@ -22,6 +23,9 @@ import org.apache.kafka.common.protocol.Errors;
  * it.
  */
 public final class SaslApis implements ApiFamily {
+    /** The time that the last response and the client's waiting batch may take. */
+    private static final long RESUMPTION_TIMEOUT_MS = 2 * RejectionHistory.TRANSIT_TIME_MS;
+
     @Override
     public void registerHandlers(ApiRegistry registry) {
         registry.registerApi(
@@ -54,6 +58,9 @@ public final class SaslApis implements ApiFamily {
                     response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code()),
                     "the mechanism is not in sasl.enabled.mechanisms=" + session.getSaslMechanisms());
         } else {
+            if (session.isAuthenticated()) {
+                recordReauthentication(request, session.getLimits().authenticationTimeoutMs());
+            }
             session.startExchange(data.mechanism(), request.getVersion() == 0);
             request.sendResponse(response);
         }
@@ -76,10 +83,16 @@ public final class SaslApis implements ApiFamily {
         ClientSession session = request.getConnection().getSession();
         boolean isRaw = session.expectsRawToken();
         EventLoop loop = request.getLoop();
+        boolean isRepetition = session.isAuthenticated();
         Consumer<SaslStep> respond = step -> {
             switch (session.completeStep(step)) {
                 case SaslStep.Challenge challenge -> sendToken(request, challenge.token(), isRaw);
-                case SaslStep.Success success -> sendToken(request, success.token(), isRaw);
+                case SaslStep.Success success -> {
+                    if (isRepetition) {
+                        recordReauthentication(request, RESUMPTION_TIMEOUT_MS);
+                    }
+                    sendToken(request, success.token(), isRaw);
+                }
                 case SaslStep.Deferral deferral -> {
                     var _ = deferral.event()
                             .thenRunAsync(() -> runEvaluation(evaluation, request, failureTimeMs), loop);
@@ -101,6 +114,12 @@ public final class SaslApis implements ApiFamily {
                             : new SaslStep.Failure("the connection has closed");
                     loop.execute(() -> request.runStep(() -> respond.accept(step)));
                 }));
+    }
+
+    /** Makes a flush wait for the batch that the client holds meanwhile, so that a later one cannot pass it. */
+    private static void recordReauthentication(InFlightRequest request, long remainingMs) {
+        long nowMs = request.getLoop().getClock().getMonotonicMs();
+        request.getConnection().getInputProgress().setReauthenticationEndMs(nowMs + remainingMs);
     }
 
     private static void sendToken(InFlightRequest request, byte[] token, boolean isRaw) {
