@@ -1,7 +1,6 @@
 package io.runflat.storage.log;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.runflat.common.EventLoop;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.OffsetRange;
@@ -123,7 +122,8 @@ final class RangeReader {
             callback.accept(describeUnheldRange(offset, missingEndOffset));
             return;
         }
-        ByteBuf data = Unpooled.buffer();
+        // On the heap, the copy would be a humongous object, and each of those can start a marking cycle.
+        ByteBuf data = log.shard.memory.getBudget().allocateBuffer(computeMaxTailBytes(chunk, endOffset));
         long nextOffset = offset;
         while (chunk != null && nextOffset < endOffset && data.readableBytes() < getMaxBytes()) {
             RecordBatches.visitBatches(
@@ -139,12 +139,26 @@ final class RangeReader {
             nextOffset = chunk.getEndOffset();
             chunk = state.tail.findChunk(nextOffset);
         }
+        try {
+            callback.accept(new RangeData.Records(
+                    data,
+                    new OffsetRange(RecordBatches.getBaseOffset(data, 0), Math.min(nextOffset, endOffset)),
+                    state.tail.findContiguousEnd(offset),
+                    WriteTimes.UNKNOWN));
+        } finally {
+            data.release();
+        }
+    }
 
-        callback.accept(new RangeData.Records(
-                data,
-                new OffsetRange(RecordBatches.getBaseOffset(data, 0), Math.min(nextOffset, endOffset)),
-                state.tail.findContiguousEnd(offset),
-                WriteTimes.UNKNOWN));
+    /** The read may start at the end of {@code first}, so that chunk does not count toward the limit. */
+    private int computeMaxTailBytes(Chunk first, long endOffset) {
+        int laterBytes = 0;
+        Chunk chunk = state.tail.findChunk(first.getEndOffset());
+        while (chunk != null && chunk.getBaseOffset() < endOffset && laterBytes < getMaxBytes()) {
+            laterBytes += chunk.getSizeBytes();
+            chunk = state.tail.findChunk(chunk.getEndOffset());
+        }
+        return first.getSizeBytes() + laterBytes;
     }
 
     /** A peer may declare missing offsets lost, so they end where the remote head covers the log. */
