@@ -27,7 +27,11 @@
     (follower < BROKER_COUNT && CONTAINS(table[PAIR(leader, follower % BROKER_COUNT)], entries))
 #define HOLDERS(table, entries) (HOLDS(table, self, 0, entries) | HOLDS(table, self, 1, entries) << 1 \
     | HOLDS(table, self, 2, entries) << 2 | HOLDS(table, self, 3, entries) << 3)
+#ifdef NO_SLOT_COMMIT
 #define COPY_COUNT(members, entries) SIZE(HOLDERS(durable, entries) & (members))
+#else
+#define COPY_COUNT(members, entries) LEADER_COUNT(self, HOLDERS(durable, entries) & (members))
+#endif
 #if defined(TAIL_JOIN) && !defined(NO_CONTIGUOUS_OFFSET)
 #define FULL_COPY_COUNT(members) COPY_COUNT((members) & complete_reports[self], HIGH_WATERMARK(OWN_EPOCH))
 #else
@@ -133,7 +137,8 @@ inline apply_image(source) {
         image[self].targets = 0;
         image[self].isr = 0;
         image[self].k = 0;
-        image[self].rule = 0
+        image[self].rule = 0;
+        image[self].leader_slot = 0
     :: else
     fi
 }
@@ -224,6 +229,8 @@ inline damage_disk(remainder) {
 /* The members of the slot of `self` that its admission removes from the ISR. */
 #ifdef NO_SLOT_LIMIT
 #define REPLACED_MEMBERS 0
+#elif defined(LEADER_SLOT)
+#define REPLACED_MEMBERS (HAS(shared_slot, self) -> shared_slot & ~BIT(metadata.leader) : 0)
 #else
 #define REPLACED_MEMBERS (HAS(shared_slot, self) -> shared_slot : 0)
 #endif

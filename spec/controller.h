@@ -98,7 +98,7 @@
 inline update_commit_rule() {
     if
     :: IS_RECOVERING
-    :: !IS_RECOVERING && is_quorum_allowed && SIZE(metadata.isr) > QUORUM_SIZE(metadata.k) &&
+    :: !IS_RECOVERING && is_quorum_allowed && SLOT_COUNT(metadata.isr) > QUORUM_SIZE(metadata.k) &&
         (metadata.targets == 0 || metadata.k >= 2) ->
         metadata.rule = QUORUM
     :: else -> metadata.rule = (metadata.rule == QUORUM -> RULE_AFTER_QUORUM : metadata.rule)
@@ -111,8 +111,29 @@ inline discard_proposal() {
     proposed_replica = 0
 }
 
+/* LeadershipPolicy.removeSurplusSlotMembers. It may remove either follower; the default is the former leader. */
+#ifdef NO_SURPLUS_REMOVAL
+#define SURPLUS_MEMBER 0
+#elif !defined(SURPLUS_MEMBER)
+#define SURPLUS_MEMBER 1
+#endif
+inline update_leader_slot() {
+    metadata.leader_slot = 0;
+    if
+    :: !IS_RECOVERING && SIZE(metadata.isr & shared_slot) > 1 ->
+        if
+        :: HAS(shared_slot, metadata.leader) -> metadata.leader_slot = metadata.isr & shared_slot
+        :: else -> metadata.isr = metadata.isr & ~SURPLUS_MEMBER
+        fi
+    :: else
+    fi
+}
+
 /* PartitionControl.writeChange: derives both values of k and raises the partition epoch. */
 inline write_change() {
+#ifdef LEADER_SLOT
+    update_leader_slot();
+#endif
     metadata.k = MIN(configured_k, SIZE(original_replicas));
     if
     :: metadata.targets != 0 && (metadata.targets & ~metadata.isr) == 0 ->
@@ -425,7 +446,8 @@ end:
 
 #ifndef FIXED_ISR
     :: d_step {
-        !IS_RECOVERING && HAS(metadata.isr, broker) && metadata.leader != broker && SIZE(metadata.isr) > metadata.k ->
+        !IS_RECOVERING && HAS(metadata.isr, broker) && metadata.leader != broker &&
+            (SLOT_COUNT(metadata.isr) > metadata.k || HAS(metadata.leader_slot, broker)) ->
         metadata.isr = metadata.isr & ~BIT(broker);
         write_change()
     }

@@ -28,8 +28,13 @@
 #else
 #define REQUIRED_CONFIRMATIONS(broker) REQUIRED_MEMBERS(broker)
 #endif
+#ifdef NO_SLOT_CONFIRMATION
+#define CONFIRMED_COUNT(broker, set) SIZE(set)
+#else
+#define CONFIRMED_COUNT(broker, set) LEADER_COUNT(broker, set)
+#endif
 #define CAN_CONFIRM(broker, followers) (IS_LEADER(broker) && CONTAINS(followers, REQUIRED_CONFIRMATIONS(broker)) && \
-    SIZE((followers) & image[broker].isr) >= CONFIRMATION_COUNT(broker) && \
+    CONFIRMED_COUNT(broker, (followers) & image[broker].isr) >= CONFIRMATION_COUNT(broker) && \
     SIZE((followers) & CONFIRMING_REPLICAS(broker)) >= MIN(CONFIRMATION_COUNT(broker), SIZE(CONFIRMING_REPLICAS(broker))))
 
 /* Whether `members` includes one of the ServingSets, so that a topic's deletion waits for one of them to apply it. */

@@ -69,7 +69,8 @@ typedef Image {
     byte targets;
     byte isr;
     byte k;
-    byte rule
+    byte rule;
+    byte leader_slot /* With LEADER_SLOT: the leader and the ISR member of its slot, or nobody. */
 }
 
 /* The controller. */
@@ -136,6 +137,9 @@ byte record_count, restart_count, disk_fault_count, reassignment_count, k_change
 #define SLOT_COUNT(set) (SIZE((set) & ~shared_slot) + (((set) & shared_slot) != 0))
 #define WHOLE_SLOT_COUNT(set) SLOT_COUNT(CONTAINS(set, shared_slot & admitted) -> (set) : (set) & ~shared_slot)
 
+/* ReplicaSet: the slots of `set`, by the image of `leader`. */
+#define LEADER_COUNT(leader, set) (SIZE(set) - (SIZE((set) & image[leader].leader_slot) > 1))
+
 /* Temporaries, which are dead outside a d_step. */
 hidden byte i, j, voters;
 
@@ -146,5 +150,6 @@ inline copy_image(from, to) {
     to.targets = from.targets;
     to.isr = from.isr;
     to.k = from.k;
-    to.rule = from.rule
+    to.rule = from.rule;
+    to.leader_slot = from.leader_slot
 }

@@ -130,7 +130,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.directory }} on {{ $labels.instance }} is too slow, and its leaderships have moved."
+          summary: "{{ $labels.directory }} on {{ $labels.instance }} is too slow, and other replicas store its new records."
           description: "Check the volume's limits and errors. If it stays slow, replace it."
 
       - alert: RunflatDiskStalled

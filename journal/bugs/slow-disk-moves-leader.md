@@ -12,5 +12,8 @@ After each 5 s without a commit, the leader alternates between its own disk and 
 
 **Cost.** A reassignment that retains a leader with absent ranges waits until its disk has recovered, or the leader has moved.
 
-**Open.** With two replicas the leader still moves after 15 s, since a substitute cannot join beside it (`stallWithOneFollowerDoesNotMoveTheLeader`).
-A leader also moves if no such producer has written to it, so a first burst can meet that handover. Keeping every slow leader would make the bypass the normal path of all producers, which was not measured.
+**Second fix.** With two replicas the leader still moved after 15 s, since a substitute could not join beside it. It also moved if no such producer had written to it, so a first burst could meet that handover.
+Now [every leader stays](../decisions/long-disk-stalls.md) outside the offsets topic, and its substitute joins the ISR. `DeferredHandoverTest.stallWithOneFollowerDoesNotMoveTheLeader` and
+`slowDiskDoesNotMoveTheLeaderOfAFutureProducer` failed before. Two tests of `SlowLeaderDiskTest` had required those moves, and now forbid them.
+
+**Open.** A leader still moves if a healthy replica cannot join the ISR for 15 s: below cluster version 5, or if its snapshot needs evicted producers from a disk whose reads stall.

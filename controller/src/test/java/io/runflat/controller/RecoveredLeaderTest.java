@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Leader 1 defers its handover during a stall of its disk, so its substitute never joins the ISR. */
+/** Leader 1 defers its handover during a stall of its disk, and does not admit its substitute. */
 class RecoveredLeaderTest extends SubstituteFixture {
     private static final List<Integer> ISR = List.of(1, 2, 3);
 

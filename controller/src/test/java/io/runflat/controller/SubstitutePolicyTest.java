@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +97,25 @@ class SubstitutePolicyTest extends SubstituteFixture {
             cluster.getBroker(3).directory.health = DirectoryHealth.HEALTHY;
             assertThirdReturnsAfter(RETURN_DELAY_MS);
         }
+    }
+
+    @Test
+    void recoveredDirectoryTakesItsSlotsBackInBatches() {
+        startCluster(4);
+        List<PartitionId> partitionIds = IntStream.range(0, 100)
+                .mapToObj(index -> cluster.createPartition("topic" + index, 1, 2, 3))
+                .toList();
+        LongSupplier countReturned = () -> partitionIds.stream()
+                .filter(id -> cluster.getPartition(id).isPreferredMember(3))
+                .count();
+        cluster.getBroker(3).directory.health = DirectoryHealth.DEGRADED;
+        runForMs(1_000);
+        cluster.getBroker(3).directory.health = DirectoryHealth.HEALTHY;
+        cluster.waitUntil(() -> countReturned.getAsLong() > 0, 2 * RETURN_DELAY_MS);
+
+        assertThat(countReturned.getAsLong()).isLessThanOrEqualTo(8);
+        runForMs(4_000);
+        assertThat(countReturned.getAsLong()).isEqualTo(100);
     }
 
     private void assertThirdReturnsAfter(long delayMs) {

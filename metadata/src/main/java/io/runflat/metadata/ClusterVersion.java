@@ -95,5 +95,8 @@ public final class ClusterVersion {
     /** The winner of a forced election continues a tiered log with its uploaded records. */
     public static final int UPLOAD_IMPORT = 5;
 
+    /** A substitute may join the ISR beside a leader of its slot, and commits count slots. */
+    public static final int LEADER_SUBSTITUTES = 5;
+
     private ClusterVersion() {}
 }

@@ -21,10 +21,9 @@ public record NetworkMinority(Set<Integer> brokerIds) {
         if (partition.replicas().size() == 1) {
             return false;
         }
-        int requiredCount = partition.commitsOnQuorum()
-                ? partition.getRequiredCopyCount()
-                : partition.isr().size();
-        return !brokerIds.contains(partition.leader())
-                || partition.isr().stream().filter(brokerIds::contains).count() < requiredCount;
+        boolean hasEnoughMembers = partition.commitsOnQuorum()
+                ? partition.countSlots(partition.isr(), brokerIds::contains) >= partition.getRequiredCopyCount()
+                : brokerIds.containsAll(partition.isr());
+        return !brokerIds.contains(partition.leader()) || !hasEnoughMembers;
     }
 }

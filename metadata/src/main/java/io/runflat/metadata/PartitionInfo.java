@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * The controller's decisions about one partition.
  *
  * <p>Each assigned replica has a <em>slot</em>, which is named by its broker ID and which its substitutes share. At
- * most one member of a slot is in the ISR, so the durable copies of a committed record are in distinct slots.
+ * most one follower of a slot is in the ISR. A follower in the leader's slot and the leader count as one copy, so the
+ * required copies of a committed record are in distinct slots.
  *
  * @param replicas every broker that hosts a log: the assigned replicas with the preferred leader first, then the
  *     substitutes. During a reassignment, the old and the new replicas are assigned.
@@ -295,15 +297,41 @@ public record PartitionInfo(
                 : replicas.stream().filter(id -> getSlot(id) == slot).toList();
     }
 
-    /** Returns the ISR member in the slot of {@code brokerId}, or {@link #NO_BROKER}. */
+    /** Returns the ISR member in the slot of {@code brokerId}, a follower if there is one, or {@link #NO_BROKER}. */
     public int findSlotIsrMember(int brokerId) {
         int slot = getSlot(brokerId);
+        int foundId = NO_BROKER;
         for (int memberId : isr) {
-            if (getSlot(memberId) == slot) {
-                return memberId;
+            if (getSlot(memberId) == slot && (foundId == NO_BROKER || foundId == leader)) {
+                foundId = memberId;
             }
         }
-        return NO_BROKER;
+        return foundId;
+    }
+
+    /** Returns the follower that is in the ISR beside the leader, in the same slot, or {@link #NO_BROKER}. */
+    public int findLeaderSlotFollower() {
+        int memberId = substitutes().isEmpty() ? leader : findSlotIsrMember(leader);
+        return memberId == leader ? NO_BROKER : memberId;
+    }
+
+    /** Counts the slots that have an ISR member. */
+    public int countIsrSlots() {
+        return countSlots(isr, _ -> true);
+    }
+
+    /** Counts the slots of those {@code brokerIds} that satisfy {@code condition}. Allocates nothing. */
+    public int countSlots(List<Integer> brokerIds, IntPredicate condition) {
+        int slotCount = 0;
+        for (int index = 0; index < brokerIds.size(); index++) {
+            boolean isCounted = condition.test(brokerIds.get(index));
+            for (int earlier = 0; earlier < index && isCounted && !substitutes().isEmpty(); earlier++) {
+                isCounted = getSlot(brokerIds.get(earlier)) != getSlot(brokerIds.get(index))
+                        || !condition.test(brokerIds.get(earlier));
+            }
+            slotCount += isCounted ? 1 : 0;
+        }
+        return slotCount;
     }
 
     /** Returns the member of the slot of {@code brokerId} that should be in the ISR. */
@@ -321,6 +349,14 @@ public record PartitionInfo(
     public boolean canEnterSlot(int brokerId) {
         int occupant = findSlotIsrMember(brokerId);
         return occupant == NO_BROKER || (occupant != leader && isPreferredMember(brokerId));
+    }
+
+    /** Returns whether the replica should be admitted beside the leader, whose disk cannot fill their slot. */
+    public boolean canJoinLeaderSlot(int brokerId, BrokerInfo leaderInfo, int clusterVersion) {
+        return clusterVersion >= ClusterVersion.LEADER_SUBSTITUTES
+                && findSlotIsrMember(brokerId) == leader
+                && isPreferredMember(brokerId)
+                && ReplicaCondition.evaluateReplica(leaderInfo, getDirectoryId(leader)) == ReplicaCondition.DEGRADED;
     }
 
     /** Returns whether the replica is meant to stay, so that copying its absent ranges is useful. */
@@ -343,7 +379,8 @@ public record PartitionInfo(
                 releasable.add(brokerId);
             } else if (substitute.role() == Substitute.Role.PERMANENT
                     && isr.contains(brokerId)
-                    && isComplete(brokerId)) {
+                    && isComplete(brokerId)
+                    && !isr.contains(substitute.originalId())) {
                 releasable.add(substitute.originalId());
             }
         }
@@ -355,9 +392,7 @@ public record PartitionInfo(
      * copy.
      */
     public boolean isReleaseAwaitingRepair(PartitionId partitionId, IntFunction<@Nullable BrokerInfo> findBroker) {
-        return getCompleteIsr().stream()
-                        .filter(brokerId -> !isDamaged(brokerId, partitionId, findBroker))
-                        .count()
+        return countSlots(getCompleteIsr(), brokerId -> !isDamaged(brokerId, partitionId, findBroker))
                 < minInsyncReplicas;
     }
 
@@ -437,16 +472,18 @@ public record PartitionInfo(
         return !(getRemovingReplicas().contains(getSlot(leader)) && areTargetsReady())
                 && leaderInfo.impairment() == null
                 && (condition == ReplicaCondition.DEGRADED
-                        || (condition == ReplicaCondition.HEALTHY && !isComplete(leader) && shouldBackfill(leader)));
+                        || (condition == ReplicaCondition.HEALTHY
+                                && !isComplete(leader)
+                                && (shouldBackfill(leader)
+                                        || (getSlot(leader) == leader && findLeaderSlotFollower() != NO_BROKER))));
     }
 
     /** Returns whether writes are rejected until another replica joins the ISR. */
     public boolean lacksWritableReplicas(IntFunction<@Nullable BrokerInfo> findBroker) {
-        int writableCount = 0;
-        for (int brokerId : isr) {
+        int writableCount = countSlots(isr, brokerId -> {
             BrokerInfo broker = findBroker.apply(brokerId);
-            writableCount += broker != null && broker.isWritable(getDirectoryId(brokerId)) ? 1 : 0;
-        }
+            return broker != null && broker.isWritable(getDirectoryId(brokerId));
+        });
         return writableCount < minInsyncReplicas || RackRule.rejectsWrites(this, findBroker, _ -> true);
     }
 
@@ -481,19 +518,16 @@ public record PartitionInfo(
             List<Integer> retainedIds,
             IntFunction<@Nullable BrokerInfo> findBroker) {
         ReplicaCondition condition = ReplicaCondition.evaluateReplica(broker, directoryId);
-        int memberCount = 0;
-        for (int memberId : isr) {
+        int memberCount = countSlots(isr, memberId -> {
             BrokerInfo member = findBroker.apply(memberId);
-            if (member != null
+            return member != null
                     && retainedIds.contains(memberId)
                     && !hasIsrPrecedence(
                             broker.id(),
                             condition,
                             memberId,
-                            ReplicaCondition.evaluateReplica(member, getDirectoryId(memberId)))) {
-                memberCount++;
-            }
-        }
+                            ReplicaCondition.evaluateReplica(member, getDirectoryId(memberId)));
+        });
         return memberCount < minInsyncReplicas;
     }
 

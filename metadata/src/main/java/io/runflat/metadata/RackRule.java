@@ -1,5 +1,7 @@
 package io.runflat.metadata;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,7 @@ public final class RackRule {
         if (rack == null || partition.isr().stream().noneMatch(id -> hasMovedSlot(partition, id, rack, findBroker))) {
             return false;
         }
-        int memberCount = 0;
+        List<Integer> memberIds = new ArrayList<>();
         for (int brokerId : partition.replicas()) {
             BrokerInfo broker = findBroker.apply(brokerId);
             if (broker == null || broker.fenced() || !isReachable.test(brokerId)) {
@@ -31,10 +33,10 @@ public final class RackRule {
                 return false;
             }
             if (partition.isr().contains(brokerId) && !hasMovedSlot(partition, brokerId, rack, findBroker)) {
-                memberCount++;
+                memberIds.add(brokerId);
             }
         }
-        return memberCount < partition.minInsyncReplicas();
+        return partition.countSlots(memberIds, _ -> true) < partition.minInsyncReplicas();
     }
 
     /** Returns whether {@code brokerId} is in {@code rack}, and covers a slot whose owner is not. */

@@ -22,7 +22,7 @@ public final class ServingSets {
         int size = Math.min(MAX_SET_SIZE, partition.getElectionQuorumSize());
         List<Integer> requiredIds = partition.recovering() ? List.of() : List.of(partition.leader());
         Stream<List<Integer>> quorums = extendSet(partition, requiredIds, size);
-        return partition.isr().size() < size ? Stream.concat(quorums, Stream.of(partition.isr())) : quorums;
+        return partition.countIsrSlots() < size ? Stream.concat(quorums, Stream.of(partition.isr())) : quorums;
     }
 
     /** Returns each set of {@code size} voters in distinct slots that includes {@code memberIds}, in every order. */

@@ -7,6 +7,8 @@
  * durable position in the ISR, where k is {@code min.insync.replicas}.
  *
  * <ul>
+ *   <li>Slots: The ISR has one follower per slot. The leader and a substitute in its slot count as one member, in
+ *       commits, confirmations and every minimum.
  *   <li>Epoch marker: A new leader first appends a marker, which takes no offset. A position is a pair (epoch, offset).
  *       A replica's position counts toward the high watermark only once it includes the marker. Until the marker
  *       commits, latest-offset queries get a retriable error.

@@ -6,6 +6,7 @@ import io.runflat.common.DirectoryHealth;
 import io.runflat.common.RecordBatches;
 import io.runflat.control.protocol.AlterPartitionsRequest.Action;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicInfo;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.ReadStatus;
 import java.util.ArrayList;
@@ -15,12 +16,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/**
- * A leader with a stalled disk defers its handover for a producer without idempotence, and other clients wait for that
- * disk.
- */
+/** A leader with a stalled disk defers its handover, and no client waits for that disk. */
 class DeferredHandoverTest {
     private static final long CONNECTION_ID = 1;
     private static final long IDEMPOTENT_CONNECTION_ID = 2;
@@ -80,9 +77,10 @@ class DeferredHandoverTest {
     }
 
     @Test
-    void leaderHandsOverOnceTheProducerHasClosed() {
-        startStalledRead();
+    void offsetsTopicHandsOverBecauseItCannotBypassTheWal() {
         leader.getClient(CONNECTION_ID).markClosed();
+        cluster.topicName = TopicInfo.OFFSETS_TOPIC_NAME;
+        cluster.publishImage();
 
         assertHandoverWithin(100);
     }
@@ -237,7 +235,6 @@ class DeferredHandoverTest {
     }
 
     @Test
-    @ExpectedToFail(value = "slow-disk-moves-leader-after-15-s", withExceptions = AssertionError.class)
     void stallWithOneFollowerDoesNotMoveTheLeader() {
         cluster.replicas = List.of(1, 2);
         cluster.commitIsr(1, 2);
@@ -247,7 +244,6 @@ class DeferredHandoverTest {
     }
 
     @Test
-    @ExpectedToFail(value = "slow-disk-moves-leader-without-a-producer", withExceptions = AssertionError.class)
     void slowDiskDoesNotMoveTheLeaderOfAFutureProducer() {
         leader.getClient(CONNECTION_ID).markClosed();
 

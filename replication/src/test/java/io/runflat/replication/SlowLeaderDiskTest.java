@@ -27,7 +27,7 @@ class SlowLeaderDiskTest {
     }
 
     @Test
-    void leaderStaysAndAcknowledgesWhileTheProducerIsConnected() {
+    void leaderStaysAndAcknowledgesAlsoAfterTheProducerHasClosed() {
         for (long value = 1; value < 30; value++) {
             TestBroker.AppendResult result = leader.appendFromClient(value, CONNECTION_ID);
             cluster.scheduler.runForMs(100);
@@ -37,7 +37,8 @@ class SlowLeaderDiskTest {
         assertThat(cluster.proposals).isEmpty();
 
         leader.getClient(CONNECTION_ID).markClosed();
-        assertThat(cluster.waitForProposal().action()).isEqualTo(Action.COMPLETE_HANDOVER);
+        cluster.scheduler.runForMs(30_000);
+        assertThat(cluster.proposals).isEmpty();
     }
 
     @Test
@@ -59,13 +60,14 @@ class SlowLeaderDiskTest {
     }
 
     @Test
-    void leaderThatCannotCommitHandsOverBeforeItsBatchesTimeOut() {
+    void leaderThatCannotCommitStaysIfNoOtherReplicaCouldJoin() {
         List.of(2, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(true));
         TestBroker.AppendResult result = leader.appendFromClient(1, CONNECTION_ID);
-        cluster.scheduler.runForMs(14_000);
+        cluster.scheduler.runForMs(18_000);
         assertThat(cluster.proposals).isEmpty();
-
-        assertThat(cluster.waitForProposal().action()).isEqualTo(Action.COMPLETE_HANDOVER);
         assertThat(result.isDone()).isFalse();
+
+        List.of(2, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(false));
+        assertThat(cluster.waitForResult(result).baseOffset).isEqualTo(1);
     }
 }

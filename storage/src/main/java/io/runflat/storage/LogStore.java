@@ -59,6 +59,9 @@ public interface LogStore {
     /** The size of this shard's appends that are not yet durable. */
     long getUnsyncedBytes();
 
+    /** Returns whether one of this shard's WAL entries has waited for a fifth of the stall timeout. */
+    boolean isWalStalled();
+
     /** The number of scrub passes over this shard's segments that this process has completed. */
     long getScrubPassCount();
 }

@@ -72,10 +72,7 @@ final class CommitStalls {
         if (partition.leader() == PartitionInfo.NO_BROKER || partition.lacksWritableReplicas(state::findBroker)) {
             return false;
         }
-        int workingCount = 0;
-        for (int brokerId : partition.isr()) {
-            workingCount += canStoreAppends(partition, brokerId) ? 1 : 0;
-        }
+        int workingCount = partition.countSlots(partition.isr(), brokerId -> canStoreAppends(partition, brokerId));
         return workingCount < partition.minInsyncReplicas()
                 || reportedPartitions.getOrDefault(partition.leader(), Set.of()).contains(partitionId);
     }

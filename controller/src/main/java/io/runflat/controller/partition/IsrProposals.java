@@ -12,6 +12,7 @@ import io.runflat.control.protocol.AlterPartitionsRequest.Admission;
 import io.runflat.control.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.control.protocol.ControllerError;
 import io.runflat.controller.validation.EpochChecks;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.CommitRule;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
@@ -82,13 +83,15 @@ public final class IsrProposals {
     }
 
     /**
-     * The ISR has replicas of distinct slots, each new member has one admission, and only {@code CHANGE_ISR} admits.
+     * The ISR has followers of distinct slots, each new member has one admission, and only {@code CHANGE_ISR} admits.
      */
-    private static boolean isWellFormed(Proposal proposal, PartitionInfo partition) {
+    private boolean isWellFormed(Proposal proposal, PartitionInfo partition) {
+        boolean isLeaderSlotShared = state.getClusterVersion() >= ClusterVersion.LEADER_SUBSTITUTES;
         List<Integer> addedIds = new ArrayList<>();
         List<Integer> slots = new ArrayList<>();
         for (Integer brokerId : proposal.isr()) {
-            Integer slot = partition.getSlot(brokerId);
+            Integer slot =
+                    isLeaderSlotShared && brokerId == partition.leader() ? NO_BROKER : partition.getSlot(brokerId);
             if (!partition.replicas().contains(brokerId) || slots.contains(slot)) {
                 return false;
             }
@@ -137,7 +140,7 @@ public final class IsrProposals {
         // A member behind the high watermark may have to leave the ISR to skip.
         int minIsrSize = partition.commitRule().allowsLaggingMembers() ? 1 : partition.minInsyncReplicas();
         if (!proposal.isr().contains(partition.leader())
-                || (removesMember && proposal.isr().size() < minIsrSize)) {
+                || (removesMember && partition.countSlots(proposal.isr(), _ -> true) < minIsrSize)) {
             return INVALID_REQUEST;
         }
         for (Admission admission : proposal.admissions()) {

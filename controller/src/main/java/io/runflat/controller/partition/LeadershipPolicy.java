@@ -38,6 +38,7 @@ final class LeadershipPolicy {
             change.replaceLeader(findBestIsrMember(change));
         }
         if (change.getLeader() != NO_BROKER) {
+            removeSurplusSlotMembers(change);
             shrinkIsr(change);
             updateHandover(change);
         }
@@ -139,10 +140,44 @@ final class LeadershipPolicy {
     }
 
     /**
-     * Removes unhealthy followers, the worst first, while more than the minimum remain. A worse leader does not count.
+     * Leaves one ISR member in each slot, except that a working follower stays beside a leader that it substitutes for.
+     * Two followers share a slot after such a leader has been replaced.
+     */
+    private void removeSurplusSlotMembers(PartitionChange change) {
+        if (change.countIsrSlots() == change.getIsr().size()) {
+            return;
+        }
+        PartitionInfo partition = change.getCurrent();
+        for (int brokerId : partition.isr()) {
+            for (int otherId : partition.getSlotMembers(partition.getSlot(brokerId))) {
+                if (brokerId != otherId
+                        && brokerId != partition.leader()
+                        && change.getIsr().contains(otherId)
+                        && isSurplusMember(change, partition, brokerId, otherId)) {
+                    change.removeFromIsr(brokerId);
+                }
+            }
+        }
+    }
+
+    /** {@code followerId} and {@code otherId} are ISR members of one slot. */
+    private boolean isSurplusMember(PartitionChange change, PartitionInfo partition, int followerId, int otherId) {
+        ReplicaCondition condition = getCondition(change, followerId);
+        ReplicaCondition otherCondition = getCondition(change, otherId);
+        if (otherId == partition.leader() && condition != ReplicaCondition.HEALTHY) {
+            return !isAwaitingSwap(change, followerId);
+        }
+        return condition == otherCondition
+                ? !partition.isPreferredMember(followerId)
+                : otherCondition.isBetterThan(condition);
+    }
+
+    /**
+     * Removes unhealthy followers, the worst first, while more than the minimum of slots remain. The leader's slot does
+     * not count if it is worse, or if both disks are degraded, since no health shows which of them still works.
      */
     private void shrinkIsr(PartitionChange change) {
-        while (change.getIsr().size() > change.getMinInsyncReplicas()) {
+        while (change.countIsrSlots() > change.getMinInsyncReplicas()) {
             int worst = NO_BROKER;
             ReplicaCondition worstCondition = ReplicaCondition.HEALTHY;
             for (int brokerId : change.getIsr()) {
@@ -155,15 +190,21 @@ final class LeadershipPolicy {
                     worstCondition = condition;
                 }
             }
-            int leader = change.getLeader();
             if (worst == NO_BROKER
-                    || (change.getIsr().size() - 1 == change.getMinInsyncReplicas()
-                            && change.getCurrent()
-                                    .hasIsrPrecedence(worst, worstCondition, leader, getCondition(change, leader)))) {
+                    || (change.countIsrSlots() - 1 == change.getMinInsyncReplicas()
+                            && isNeededBesideLeader(change, worst, worstCondition))) {
                 return;
             }
             change.removeFromIsr(worst);
         }
+    }
+
+    private boolean isNeededBesideLeader(PartitionChange change, int followerId, ReplicaCondition condition) {
+        PartitionInfo partition = change.getCurrent();
+        int memberId = partition.findSlotIsrMember(partition.leader());
+        ReplicaCondition memberCondition = getCondition(change, memberId);
+        return partition.hasIsrPrecedence(followerId, condition, memberId, memberCondition)
+                || (condition == ReplicaCondition.DEGRADED && memberCondition == ReplicaCondition.DEGRADED);
     }
 
     private boolean isAwaitingSwap(PartitionChange change, int brokerId) {

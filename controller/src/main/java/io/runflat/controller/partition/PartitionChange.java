@@ -195,6 +195,10 @@ public final class PartitionChange {
         return isr;
     }
 
+    int countIsrSlots() {
+        return hasSubstitutes() ? getCurrent().countIsrSlots() : isr.size();
+    }
+
     /** A leader that is not in {@code newIsr} loses its leadership. */
     void setIsr(List<Integer> newIsr) {
         isr = List.copyOf(newIsr);
@@ -269,7 +273,7 @@ public final class PartitionChange {
             return;
         }
         if (isQuorumAllowed
-                && isr.size() > Math.max(PartitionInfo.MIN_QUORUM_SIZE, minInsyncReplicas)
+                && countIsrSlots() > Math.max(PartitionInfo.MIN_QUORUM_SIZE, minInsyncReplicas)
                 && (targetReplicas.isEmpty() || minInsyncReplicas >= PartitionInfo.MIN_QUORUM_SIZE)) {
             commitRule = CommitRule.QUORUM;
         } else if (commitRule == CommitRule.QUORUM) {

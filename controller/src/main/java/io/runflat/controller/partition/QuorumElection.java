@@ -99,10 +99,9 @@ final class QuorumElection {
         if (!partition.isr().contains(targetId) || containsBroker(possibleWinners, targetId)) {
             return;
         }
-        long otherHealthyCount = partition.isr().stream()
-                .filter(brokerId ->
-                        brokerId != targetId && policy.getCondition(change, brokerId) == ReplicaCondition.HEALTHY)
-                .count();
+        int otherHealthyCount = partition.countSlots(
+                partition.isr(),
+                brokerId -> brokerId != targetId && policy.getCondition(change, brokerId) == ReplicaCondition.HEALTHY);
         if (otherHealthyCount >= Math.max(2, change.getMinInsyncReplicas())) {
             CodeProbes.recordHit("controller.lagging_handover_target_removed");
             change.removeFromIsr(targetId);

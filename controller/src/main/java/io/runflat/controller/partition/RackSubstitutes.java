@@ -86,9 +86,9 @@ final class RackSubstitutes {
 
     private boolean hasRequiredCopies(PartitionInfo partition) {
         return !partition.recovering()
-                && partition.getCompleteIsr().stream()
-                                .filter(brokerId -> !state.getBroker(brokerId).fenced())
-                                .count()
+                && partition.countSlots(
+                                partition.getCompleteIsr(),
+                                brokerId -> !state.getBroker(brokerId).fenced())
                         >= partition.minInsyncReplicas();
     }
 

@@ -69,8 +69,13 @@ final class ReplicaOutages {
             return condition == ReplicaCondition.HEALTHY && recoveredMs >= getReturnDelayMs();
         }
 
+        /** Returns whether the broker has kept running, and only its directory or its links were at fault. */
+        boolean isWithoutDowntime() {
+            return hasOwnBackoff && currentEpoch == startEpoch;
+        }
+
         private long getReturnDelayMs() {
-            if (hasOwnBackoff && currentEpoch == startEpoch) {
+            if (isWithoutDowntime()) {
                 return config.returnDelayMs();
             }
             long baseMs = config.returnDelayMs() / (currentEpoch == startEpoch ? 1 : RESTART_DELAY_DIVISOR);

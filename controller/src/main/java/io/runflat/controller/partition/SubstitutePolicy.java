@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * the owner's outage, and a permanent one succeeds an owner that is past the grace period. No decision here affects
  * safety: only the leader changes the ISR or releases a replica that was ever admitted.
  *
- * <p>At most one member of a slot is in the ISR. Otherwise a record could be durable only on a replica and its
+ * <p>The ISR members of a slot count as one copy. Otherwise a record could be durable only on a replica and its
  * substitute, and the other replicas could elect a leader without it. For the same reason, a broker is in only one slot
  * of a partition. A full directory gets no substitute.
  */
@@ -41,6 +41,11 @@ final class SubstitutePolicy {
     private static final int BROKERS_PER_SUBSTITUTION = 20;
 
     private static final int MIN_SUBSTITUTION_LIMIT = 2;
+
+    /** A pass returns this many slots to a broker that has kept running, or this share of the affected partitions. */
+    private static final int MIN_RETURNS_PER_PASS = 8;
+
+    private static final int PARTITIONS_PER_RETURN = 32;
 
     private final SubstituteConfig config;
     private final MetadataState state;
@@ -62,6 +67,8 @@ final class SubstitutePolicy {
      */
     private final Set<Integer> copiedBrokerIds = new HashSet<>();
 
+    private int remainingReturnCount;
+
     /** {@code partitions} includes every partition that has a substitute or may need one. */
     SubstitutePolicy(
             SubstituteConfig config,
@@ -81,6 +88,7 @@ final class SubstitutePolicy {
         this.rackSubstitutes =
                 new RackSubstitutes(config, state, rackOutages, placer, hasSpareCapacity, partitions.size(), elapsedMs);
         this.brokerLimit = Math.max(MIN_SUBSTITUTION_LIMIT, state.getBrokers().size() / BROKERS_PER_SUBSTITUTION);
+        this.remainingReturnCount = Math.max(MIN_RETURNS_PER_PASS, partitions.size() / PARTITIONS_PER_RETURN);
         for (PartitionInfo partition : partitions) {
             partition.getAssignedReplicas().forEach(slot -> recordSlot(partition, slot));
         }
@@ -199,9 +207,9 @@ final class SubstitutePolicy {
         } else if (permanent != null) {
             return;
         }
-        // A leader cannot be swapped out, and with a successor it would hand over instead of backfilling.
+        // With a successor, a working leader would hand over instead of backfilling.
         if ((isLagging || isPastGracePeriod(partition, slot))
-                && partition.leader() != slot
+                && (partition.leader() != slot || partition.findLeaderSlotFollower() != NO_BROKER)
                 && canAddSubstitute(change, slot)
                 && isWithinReplacementLimit(slot)
                 && addSubstitute(change, slot, Role.PERMANENT)) {
@@ -223,7 +231,11 @@ final class SubstitutePolicy {
         ReplicaCondition condition = getCondition(partition, permanent.brokerId());
         boolean hasOriginalData = partition.isComplete(slot)
                 && ReplicaCondition.hasDirectory(state.getBroker(slot), partition.getDirectoryId(slot));
-        return (hasOriginalData && !isLagging && hasRecovered(partition, slot) && !isCordoned(slot))
+        boolean hasLedThroughOutage = partition.leader() == slot && partition.findLeaderSlotFollower() != NO_BROKER;
+        return ((hasOriginalData || hasLedThroughOutage)
+                        && !isLagging
+                        && hasRecovered(partition, slot)
+                        && !isCordoned(slot))
                 || partition.getRemovingReplicas().contains(slot)
                 || isPastGracePeriod(partition, permanent.brokerId())
                 || condition == ReplicaCondition.FULL
@@ -238,7 +250,7 @@ final class SubstitutePolicy {
         if (temporary != null) {
             boolean isUsable = getCondition(partition, temporary.brokerId()) == ReplicaCondition.HEALTHY
                     && !isCordoned(temporary.brokerId());
-            if (isUsable && !isReturnDue(partition, ownerId)) {
+            if (isUsable && !(isReturnDue(partition, ownerId) && tryStartReturn(partition, ownerId))) {
                 moveSubstitute(partitionId, change, temporary);
                 return;
             }
@@ -328,6 +340,15 @@ final class SubstitutePolicy {
                         || outage.isReturnDue()
                         || partition.isr().contains(brokerId)
                         || !wasAdmitted(partition, brokerId));
+    }
+
+    /** Each return is a swap, a release and a deletion, and hundreds at once would delay live traffic. */
+    private boolean tryStartReturn(PartitionInfo partition, int ownerId) {
+        Outage outage = findOutage(partition, ownerId);
+        return outage == null
+                || !outage.isWithoutDowntime()
+                || ownerId == partition.leader()
+                || remainingReturnCount-- > 0;
     }
 
     private boolean hasRecovered(PartitionInfo partition, int brokerId) {

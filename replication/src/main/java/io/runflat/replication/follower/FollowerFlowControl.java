@@ -30,6 +30,11 @@ final class FollowerFlowControl {
     private boolean canSkipRejectedBatch;
     private long subscriptionTimeMs = -SKIP_INTERVAL_MS;
 
+    /** Whether the directory was degraded at the last attempt to subscribe outside the ISR. */
+    private boolean wasDegraded;
+
+    private long rejoinTimeMs;
+
     FollowerFlowControl(ReplicaState replica) {
         this.replica = replica;
         updateMembership();
@@ -117,7 +122,7 @@ final class FollowerFlowControl {
             return false;
         }
         boolean isNeeded = info.lacksWritableReplicas(replica.getShard()::findBroker)
-                && (inIsr || !space.usesReserve() || info.isr().size() < info.minInsyncReplicas());
+                && (inIsr || !space.usesReserve() || info.countIsrSlots() < info.minInsyncReplicas());
         return isNeeded || space.isAvailable() || replica.getLog().getEndEpoch() < info.leaderEpoch();
     }
 
@@ -133,11 +138,26 @@ final class FollowerFlowControl {
      * rejected a batch, since the epoch marker needs no capacity.
      */
     boolean canMakeProgress() {
-        return shouldFollow()
+        return !isRejoinDelayed()
+                && shouldFollow()
                 && (hasCapacity(rejectedBatchBytes)
                         || (rejectedBatchBytes > 0 && canUseReserve(rejectedBatchBytes, canSkipRejectedBatch && inIsr))
                         || hasUncommittedData()
                         || (isBlockingCommit() && rejectedBatchBytes == 0));
+    }
+
+    /**
+     * A directory recovers for all its replicas at once, and their simultaneous catch-up would delay live traffic. A
+     * replica that the ISR needs does not wait.
+     */
+    private boolean isRejoinDelayed() {
+        ShardContext shard = replica.getShard();
+        boolean isDegraded = !inIsr && replica.hasDegradedDirectory();
+        if (wasDegraded && !isDegraded && !inIsr) {
+            rejoinTimeMs = shard.getRejoinPacer().reserveStartMs(shard.getTimeMs());
+        }
+        wasDegraded = isDegraded;
+        return !inIsr && shard.getTimeMs() < rejoinTimeMs && !lacksHealthyMembers();
     }
 
     /**

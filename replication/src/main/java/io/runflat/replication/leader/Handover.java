@@ -14,14 +14,15 @@ import java.util.List;
 /**
  * Times one leader's response to the controller's request for a handover.
  *
- * <p>The commit rule hides a slow disk of the leader, whereas a move can reorder the batches of a producer without
- * idempotence. So a handover for a degraded disk, or for the absent ranges that it has left, is deferred while such a
- * producer is connected.
+ * <p>The commit rule hides a slow disk of the leader, whereas a move delays every client and can reorder the batches of
+ * a producer without idempotence. So a handover for a degraded disk, or for the absent ranges that it has left, is
+ * deferred. One for other absent ranges is deferred while such a producer is connected.
  */
 final class Handover {
     /**
-     * A disk that prevents every commit for this long counts as failed. That needs too few followers for a bypass, and
-     * only a move lets a substitute take the leader's slot. Below the clients' request timeouts.
+     * The leader moves if a healthy replica has not joined the ISR for this long. Its snapshot may wait for the
+     * leader's disk, or the cluster version may exclude it. While a producer without idempotence is connected, nothing
+     * must have committed for this long either. Below the clients' request timeouts.
      */
     private static final long MAX_BLOCKED_MS = 15_000;
 
@@ -40,6 +41,7 @@ final class Handover {
 
     private final ReplicaState replica;
     private final ShardContext shard;
+    private final IsrPolicy isrPolicy;
     private final WalBypassPolicy bypassPolicy;
     private final ProposalBatcher batcher;
     private TargetPreparation preparation = () -> TargetPreparation.State.PENDING;
@@ -47,12 +49,18 @@ final class Handover {
     private long nextExtensionMs;
     private int target = PartitionInfo.NO_BROKER;
     private boolean deferred;
+
+    /** Whether the leader's degraded disk has caused the current request. */
+    private boolean isForDegradedDisk;
+
     private long drainStartMs;
     private long lastProgressMs;
+    private long lastFullIsrMs;
     private long lastToggleMs;
     private long lastCommittedOffset;
 
-    Handover(ReplicaState replica, WalBypassPolicy bypassPolicy, ProposalBatcher batcher) {
+    Handover(ReplicaState replica, IsrPolicy isrPolicy, WalBypassPolicy bypassPolicy, ProposalBatcher batcher) {
+        this.isrPolicy = isrPolicy;
         this.batcher = batcher;
         this.bypassPolicy = bypassPolicy;
         this.replica = replica;
@@ -71,6 +79,7 @@ final class Handover {
         target = newTarget;
         if (target == PartitionInfo.NO_BROKER) {
             deferred = false;
+            isForDegradedDisk = false;
         } else if (isNewRequest || deferred) {
             boolean isBlocked = hasUncommittedAppends
                     || !bypassPolicy.canStoreBatch(replica.getTopic().config().maxMessageBytes());
@@ -84,9 +93,12 @@ final class Handover {
                 bypassPolicy.toggleDegradedDisks();
             }
             // The controller withdraws the request when the disk has recovered, possibly in a later image.
-            deferred = (isDeferrable() || (deferred && isLeaderHealthy()))
-                    && replica.getUnsequencedProducers().hasOpenConnection(nowMs)
-                    && nowMs - lastProgressMs < MAX_BLOCKED_MS;
+            if (isNewRequest || !isrPolicy.hasMissingMember()) {
+                lastFullIsrMs = nowMs;
+            }
+            isForDegradedDisk |= getLeaderCondition() == ReplicaCondition.DEGRADED;
+            deferred = (isDeferrable() || (deferred && getLeaderCondition() == ReplicaCondition.HEALTHY))
+                    && shouldStay(nowMs);
             if (!deferred) {
                 drainStartMs = shard.getHandoverPacer().reserveStartMs(nowMs);
                 nextExtensionMs = nowMs + EXTENSION_DELAY_MS;
@@ -124,6 +136,13 @@ final class Handover {
         return deferred || (isStarted() && !prepared) || isDrainPending();
     }
 
+    private boolean shouldStay(long nowMs) {
+        if (replica.getUnsequencedProducers().hasOpenConnection(nowMs)) {
+            return nowMs - Math.max(lastFullIsrMs, lastProgressMs) < MAX_BLOCKED_MS;
+        }
+        return isForDegradedDisk && bypassPolicy.isSupported() && nowMs - lastFullIsrMs < MAX_BLOCKED_MS;
+    }
+
     private boolean isDrainPending() {
         return prepared && shard.getTimeMs() < drainStartMs + Leader.DRAIN_TIMEOUT_MS;
     }
@@ -149,9 +168,10 @@ final class Handover {
         return self != null && replica.getInfo().isHandoverDeferrable(self);
     }
 
-    private boolean isLeaderHealthy() {
+    private ReplicaCondition getLeaderCondition() {
         BrokerInfo self = shard.findBroker(shard.getBrokerId());
-        return self != null
-                && ReplicaCondition.evaluateReplica(self, replica.getDirectory().getId()) == ReplicaCondition.HEALTHY;
+        return self == null
+                ? ReplicaCondition.UNAVAILABLE
+                : ReplicaCondition.evaluateReplica(self, replica.getDirectory().getId());
     }
 }

@@ -7,6 +7,7 @@ import io.runflat.control.protocol.AlterPartitionsRequest.Admission;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.CommitRule;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.ReplicaCondition;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
@@ -58,7 +59,11 @@ final class IsrPolicy {
     }
 
     private boolean hasEnoughMembers(Predicate<ReplicaProgress> condition) {
-        return 1 + countFollowers(condition) >= replica.getInfo().minInsyncReplicas();
+        return countSlotsWithLeader(condition) >= replica.getInfo().minInsyncReplicas();
+    }
+
+    private int countSlotsWithLeader(Predicate<ReplicaProgress> condition) {
+        return 1 + countFollowers(member -> member.slotLeader == null && condition.test(member));
     }
 
     /** Counts the available followers in the ISR that satisfy {@code condition}. */
@@ -91,13 +96,10 @@ final class IsrPolicy {
         if (follower.hasAppendSpace) {
             return false;
         }
+        Predicate<ReplicaProgress> canStore = member ->
+                member.hasAppendSpace && isWritable(member) && !isLagging(member) && !hasDegradedDirectory(member);
         // A leader on a degraded disk needs one more follower for a bypass.
-        int leaderCount = replica.hasDegradedDirectory() ? 0 : 1;
-        return leaderCount
-                        + countFollowers(member -> member.hasAppendSpace
-                                && isWritable(member)
-                                && !isLagging(member)
-                                && !hasDegradedDirectory(member))
+        return (replica.hasDegradedDirectory() ? countFollowers(canStore) : countSlotsWithLeader(canStore))
                 >= replica.getInfo().minInsyncReplicas();
     }
 
@@ -123,7 +125,8 @@ final class IsrPolicy {
         PartitionInfo info = replica.getInfo();
         List<ReplicaProgress> lagging =
                 replicaSet.getReplicas().stream().filter(this::isLagging).toList();
-        boolean hasSpareMembers = info.isr().size() - lagging.size() >= info.minInsyncReplicas();
+        boolean hasSpareMembers = info.countSlots(info.isr(), id -> !lagging.contains(replicaSet.findReplica(id)))
+                >= info.minInsyncReplicas();
         List<ReplicaProgress> removed = lagging.stream()
                 .filter(member -> shouldRemove(member) && (hasSpareMembers || requiresSkip(member)))
                 .toList();
@@ -158,7 +161,7 @@ final class IsrPolicy {
 
     /**
      * Without quorum commit, the high watermark also waits for the proposed followers from this call on. Each one
-     * replaces the ISR member of its slot, if there is one.
+     * replaces the follower that has its slot in the ISR, if there is one.
      */
     void proposeAdmissions() {
         if (proposer.hasOpenProposal()) {
@@ -180,7 +183,8 @@ final class IsrPolicy {
         if (candidatesBySlot.isEmpty()) {
             proposeReplacement();
         } else if (mayCommitsAwaitAdmission() || proposer.tryAcquirePermit()) {
-            proposeCandidates(candidatesBySlot.values(), this::findOccupant);
+            proposeCandidates(
+                    candidatesBySlot.values(), follower -> canJoinLeaderSlot(follower) ? null : findOccupant(follower));
         }
     }
 
@@ -231,6 +235,9 @@ final class IsrPolicy {
                     recordRemoval(occupant);
                 }
             }
+            if (canJoinLeaderSlot(follower)) {
+                CodeProbes.recordHit("replication.leader_slot_admission_proposed");
+            }
             Subscription subscription = Objects.requireNonNull(follower.subscription);
             follower.admissionPending = true;
             follower.lag.resetProbe(shard.getTimeMs());
@@ -244,7 +251,30 @@ final class IsrPolicy {
     /** The controller chooses among the members of a slot, but any of them may replace one that lags. */
     private boolean canEnterSlot(ReplicaProgress follower) {
         ReplicaProgress occupant = findOccupant(follower);
-        return replica.getInfo().canEnterSlot(follower.brokerId) || (occupant != null && shouldRemove(occupant));
+        return replica.getInfo().canEnterSlot(follower.brokerId)
+                || canJoinLeaderSlot(follower)
+                || (occupant != null && shouldRemove(occupant));
+    }
+
+    private boolean canJoinLeaderSlot(ReplicaProgress follower) {
+        BrokerInfo self = shard.findBroker(shard.getBrokerId());
+        return self != null
+                && replica.getInfo()
+                        .canJoinLeaderSlot(
+                                follower.brokerId, self, shard.getImage().clusterVersion());
+    }
+
+    /** Returns whether a healthy replica that should fill its slot is outside the ISR. */
+    boolean hasMissingMember() {
+        PartitionInfo info = replica.getInfo();
+        return info.replicas().stream().anyMatch(brokerId -> {
+            BrokerInfo broker = shard.findBroker(brokerId);
+            return broker != null
+                    && !info.isr().contains(brokerId)
+                    && info.isPreferredMember(brokerId)
+                    && ReplicaCondition.evaluateCandidate(broker, info.getDirectoryId(brokerId))
+                            == ReplicaCondition.HEALTHY;
+        });
     }
 
     private @Nullable ReplicaProgress findOccupant(ReplicaProgress follower) {
@@ -321,7 +351,7 @@ final class IsrPolicy {
     }
 
     private static boolean canSupersedeReplicas(PartitionInfo info) {
-        return info.isr().size() >= info.minInsyncReplicas()
+        return info.countIsrSlots() >= info.minInsyncReplicas()
                 && !info.getSupersedableReplicas().isEmpty();
     }
 

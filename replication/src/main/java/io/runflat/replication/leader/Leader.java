@@ -85,7 +85,7 @@ public final class Leader implements OutboundStream.Listener {
         replicaSet.applyInfo(replica.getInfo(), shard.getTimeMs());
         this.self = Objects.requireNonNull(replicaSet.findReplica(shard.getBrokerId()), "The leader is not a replica");
         this.bypassPolicy = new WalBypassPolicy(replica, self, isrPolicy, proposer);
-        this.handover = new Handover(replica, bypassPolicy, batcher);
+        this.handover = new Handover(replica, isrPolicy, bypassPolicy, batcher);
         // The time distinguishes two copies of one directory.
         log.appendEpochMarker(
                 epoch,

@@ -17,6 +17,9 @@ final class ReplicaProgress {
 
     /** Whether the replica is in the ISR that the controller has committed. */
     boolean inIsr;
+    /** The leader, if this ISR member shares its slot. The two then count as one. */
+    @Nullable
+    ReplicaProgress slotLeader;
     /** Whether a proposal that can still commit admits the replica. */
     boolean admissionPending;
     /** Whether the leader has proposed a handover to the replica, or waits for it to reach the high watermark first. */
@@ -73,6 +76,12 @@ final class ReplicaProgress {
 
     boolean hasDurableCopy(long offset, boolean targetsOnly) {
         return inIsr && durableOffset >= offset && (reassignmentTarget || !targetsOnly);
+    }
+
+    /** Like {@link #hasDurableCopy}, but false if the leader provides that copy for their slot. */
+    boolean hasCountedCopy(long offset, boolean targetsOnly) {
+        return hasDurableCopy(offset, targetsOnly)
+                && (slotLeader == null || !slotLeader.hasDurableCopy(offset, targetsOnly));
     }
 
     /** Returns the log end offset that the follower last named, which may precede the epoch marker. */

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * controller may elect it without comparing logs: with quorum commit only the target of a handover, and otherwise every
  * member. An offset counts only once it includes the leader's epoch marker.
  *
+ * <p>Every count is of slots: the leader and a follower in its slot are one copy, and one confirmation.
+ *
  * <p>An incomplete replica counts for commits, since it has skipped only committed offsets. It does not count where a
  * copy of all committed data is needed.
  */
@@ -65,6 +67,10 @@ final class ReplicaSet {
             updated.add(replica);
         }
         replicas = updated;
+        int leaderSlotFollowerId = info.findLeaderSlotFollower();
+        for (ReplicaProgress replica : replicas) {
+            replica.slotLeader = replica.brokerId == leaderSlotFollowerId ? findReplica(info.leader()) : null;
+        }
         commitsOnQuorum = info.commitsOnQuorum();
         requiredCopyCount = info.getRequiredCopyCount();
         targetCopyCount = info.isr().containsAll(info.targetReplicas()) || info.canCompleteWithAbsentTargets()
@@ -101,7 +107,7 @@ final class ReplicaSet {
             ReplicaProgress replica = replicas.get(i);
             if (!replica.isMember() || !hasResponded.test(replica)) {
                 hasRequiredReplicas &= !isRequired(replica);
-            } else if (replica.inIsr) {
+            } else if (replica.inIsr && (replica.slotLeader == null || !hasResponded.test(replica.slotLeader))) {
                 memberCount++;
                 targetCount += replica.reassignmentTarget ? 1 : 0;
             }
@@ -134,8 +140,11 @@ final class ReplicaSet {
     }
 
     private long countFullCopies(long highWatermark, boolean targetsOnly) {
+        Predicate<ReplicaProgress> isFullCopy =
+                replica -> replica.complete && replica.hasDurableCopy(highWatermark, targetsOnly);
         return replicas.stream()
-                .filter(replica -> replica.complete && replica.hasDurableCopy(highWatermark, targetsOnly))
+                .filter(isFullCopy)
+                .filter(replica -> replica.slotLeader == null || !isFullCopy.test(replica.slotLeader))
                 .count();
     }
 
@@ -150,7 +159,7 @@ final class ReplicaSet {
             if (replica.isMember() && (replica.durableStartOffset < offset || replica.durableOffset < endOffset)) {
                 return false;
             }
-            copyCount += replica.inIsr ? 1 : 0;
+            copyCount += replica.inIsr && replica.slotLeader == null ? 1 : 0;
         }
         return copyCount >= requiredCopyCount;
     }
@@ -170,7 +179,7 @@ final class ReplicaSet {
     private int countDurableCopies(long offset, boolean targetsOnly) {
         int copyCount = 0;
         for (int i = 0; i < replicas.size(); i++) {
-            if (replicas.get(i).hasDurableCopy(offset, targetsOnly)) {
+            if (replicas.get(i).hasCountedCopy(offset, targetsOnly)) {
                 copyCount++;
             }
         }

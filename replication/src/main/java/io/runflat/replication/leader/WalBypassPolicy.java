@@ -13,8 +13,9 @@ import io.runflat.storage.WalBypass;
  *
  * <ul>
  *   <li>Start, when a batch finds no memory, the directory is degraded, and followers in the ISR with healthy disks can
- *       commit alone; see {@link #toggleDegradedDisks}. Never in the offsets topic. New batches stay out of the WAL and
- *       use the memory reserve. The leader proposes to record itself as incomplete.
+ *       commit alone. Degraded ones count while its own WAL is stalled; see also {@link #toggleDegradedDisks}. Never in
+ *       the offsets topic. New batches stay out of the WAL and use the memory reserve. The leader proposes to record
+ *       itself as incomplete.
  *   <li>Drop, when the metadata has that record. Each buffer of committed batches becomes an absent range. The cold
  *       cache keeps it for consumers near the log end. Buffers that still receive appends stay, within an eighth of the
  *       budget.
@@ -91,9 +92,14 @@ final class WalBypassPolicy {
     }
 
     /** Replicas of the offsets topic build the groups' state from every record. */
+    boolean isSupported() {
+        return !replica.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME);
+    }
+
     private boolean isPossible() {
         return replica.getDirectory().getHealth() == DirectoryHealth.DEGRADED
-                && !replica.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)
-                && isrPolicy.canCommitWithoutLeader(reliesOnDegradedDisks);
+                && isSupported()
+                && isrPolicy.canCommitWithoutLeader(
+                        reliesOnDegradedDisks || replica.getStore().isWalStalled());
     }
 }

@@ -20,7 +20,7 @@
  *   <li>The controller asks for a handover: the leader holds new appends that have no producer ID, waits for the
  *       earlier ones to commit, and proposes the move. Idempotent appends continue, because the next leader recognizes
  *       their retries. At the election, held and uncommitted appends are refused with the new leader as a hint. After
- *       400 ms without a decision, it resumes. It can stay on a slow disk.
+ *       400 ms without a decision, it resumes. It stays on a slow disk.
  *   <li>The controller asks for many handovers at once: each shard starts 1, 4, 20 and then the rest, 100 ms apart.
  *   <li>A batch reaches a new leader ahead of its predecessor: in the first 500 ms of the epoch it waits up to 100 ms
  *       for the predecessor, instead of being refused.

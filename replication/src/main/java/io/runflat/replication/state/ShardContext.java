@@ -34,6 +34,7 @@ public final class ShardContext {
     private final CatchUpThrottle followerThrottle;
     private final long maxCatchUpBytes;
     private final StepPacer handoverPacer = new StepPacer(/* growthFactor= */ 5, /* lastStep= */ 3);
+    private final RampPacer rejoinPacer = new RampPacer(/* maxDelayMs= */ 4_000, /* halfDelayCount= */ 100);
     private final ArrayDeque<ReplicaState> changedReplicas = new ArrayDeque<>();
     private final Set<ReadBarrier> waitingBarriers = new LinkedHashSet<>();
     private final ArrayDeque<ReadBarrier> changedBarriers = new ArrayDeque<>();
@@ -100,6 +101,11 @@ public final class ShardContext {
 
     public StepPacer getHandoverPacer() {
         return handoverPacer;
+    }
+
+    /** Paces the subscriptions of the followers in a directory that is no longer degraded. */
+    public RampPacer getRejoinPacer() {
+        return rejoinPacer;
     }
 
     public CatchUpThrottle getLeaderThrottle() {

@@ -128,11 +128,11 @@ public record NamedPartition(String topic, PartitionId id, PartitionInfo info, b
             return info.replicas().contains(brokerId);
         }
         List<Integer> damagedReplicas = getDamagedReplicas(image);
-        long otherHealthyCount = info.getCompleteIsr().stream()
-                .filter(id -> id != brokerId
+        int otherHealthyCount = info.countSlots(
+                info.getCompleteIsr(),
+                id -> id != brokerId
                         && !damagedReplicas.contains(id)
-                        && getBroker(image, id).isHealthy(info.getDirectoryId(id)))
-                .count();
+                        && getBroker(image, id).isHealthy(info.getDirectoryId(id)));
         // A replica outside the ISR may have the only good copy of a damaged or absent range.
         List<Integer> neededReplicas =
                 damagedReplicas.isEmpty() && info.incompleteReplicas().isEmpty() ? info.isr() : info.replicas();
@@ -181,11 +181,7 @@ public record NamedPartition(String topic, PartitionId id, PartitionInfo info, b
 
     /** Runs for every partition of the cluster at each update of the overview page, so it allocates no stream. */
     private int countWritable(ClusterImage image, List<Integer> brokerIds) {
-        int count = 0;
-        for (int brokerId : brokerIds) {
-            count += isWritable(image, brokerId) ? 1 : 0;
-        }
-        return count;
+        return info.countSlots(brokerIds, brokerId -> isWritable(image, brokerId));
     }
 
     private boolean isWritable(ClusterImage image, int brokerId) {

@@ -32,9 +32,8 @@ final class CopyChecker {
 
     void checkCopies(ClusterImage image, PartitionId partitionId, PartitionInfo info, long committedOffset) {
         checkPromise(
-                info.isr().stream().map(info::getSlot).distinct().count()
-                        == info.isr().size(),
-                "P6: the ISR of %s has two members of one slot: %s",
+                hasDistinctFollowerSlots(info),
+                "P6: the ISR of %s has two followers of one slot: %s",
                 partitionId,
                 info);
         Map<Integer, List<PartitionLog>> checkedLogs = new HashMap<>();
@@ -73,6 +72,15 @@ final class CopyChecker {
                     slots,
                     info);
         }
+    }
+
+    /** During an election, the previous leader may still share its slot. */
+    private static boolean hasDistinctFollowerSlots(PartitionInfo info) {
+        List<Integer> slots = info.isr().stream()
+                .filter(brokerId -> brokerId != info.leader())
+                .map(info::getSlot)
+                .toList();
+        return slots.size() - slots.stream().distinct().count() <= (info.recovering() ? 1 : 0);
     }
 
     /**

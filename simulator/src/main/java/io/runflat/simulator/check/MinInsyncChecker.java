@@ -105,7 +105,9 @@ public final class MinInsyncChecker {
 
     private void sampleLeader(ClusterImage image, Partition partition, Map<Partition, Sample> previousSamples) {
         PartitionInfo info = partition.getInfo();
-        if (!isLeader(partition) || (info.isr().size() >= info.minInsyncReplicas() && !hasOnlyOneRack(image, info))) {
+        if (!isLeader(partition)
+                || (info.isr().stream().map(info::getSlot).distinct().count() >= info.minInsyncReplicas()
+                        && !hasOnlyOneRack(image, info))) {
             return;
         }
         Sample sample = new Sample(info, partition.getLogEndOffset());

@@ -9,15 +9,13 @@ import io.runflat.simulator.cluster.SimulatedCluster;
 import java.util.List;
 import java.util.Objects;
 
-/** Checks that a slow disk moves no leader of a producer without idempotence, also during the backfill after it. */
+/** Checks that a slow disk moves no leader outside the offsets topic, also during the backfill after it. */
 public final class StableLeaderChecker {
     private final List<TopicInfo> initialTopics;
 
-    /** Requires that those producers have written to each partition. They use all topics but the two internal ones. */
     public StableLeaderChecker(SimulatedCluster cluster) {
         this.initialTopics = cluster.getCommittedImage().topics().values().stream()
-                .filter(topic -> !topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME)
-                        && !topic.name().equals(KeyValueChecker.TOPIC_NAME))
+                .filter(topic -> !topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME))
                 .toList();
     }
 

@@ -137,7 +137,7 @@ final class HealthMonitor {
         context.status().setDegraded(true);
         CodeProbes.recordHit("storage.directory_degraded");
         LOGGER.warn(
-                "Data directory {} is degraded: the oldest I/O has waited {} ms and the backlog is {} bytes. Its leaderships move to other brokers; check the disk if it does not recover",
+                "Data directory {} is degraded: the oldest I/O has waited {} ms and the backlog is {} bytes. Other replicas store its new records; check the disk if it does not recover",
                 context.path(),
                 stallMs,
                 backlogBytes);

@@ -178,6 +178,12 @@ public final class ShardLogStore implements LogStore {
         return damagePublisher.getDamagedPartitions();
     }
 
+    @Override
+    public boolean isWalStalled() {
+        long stallNanos = submitter.getStallNanos(loop.getClock().getMonotonicNanos());
+        return TimeUnit.NANOSECONDS.toMillis(stallNanos) >= config.timing().stallTimeoutMs() / 5;
+    }
+
     /** Thread-safe. */
     public long getWalStallNanos(long nowNanos) {
         return submitter.getStallNanos(nowNanos);
