@@ -82,7 +82,7 @@ class ControllerFuzzTest extends FuzzTest {
                 new HealthReport(
                         0,
                         0,
-                        List.of(new HealthReport.Peer(2, true, new HealthReport.LateTime(500, 400))),
+                        List.of(new HealthReport.Peer(2, true, new HealthReport.LateTime(500, 400, 40))),
                         null,
                         null));
         seeds.add(FuzzMessage.encodeInput(

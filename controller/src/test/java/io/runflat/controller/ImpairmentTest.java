@@ -116,6 +116,34 @@ class ImpairmentTest {
     }
 
     @Test
+    void slightOutliersLeaveTheThirdTokenForASevereOne() {
+        startCluster(30);
+        for (int round = 0; round < 10; round++) {
+            List.of(10, 16, 22).forEach(brokerId -> pauseBroker(brokerId, 100));
+            cluster.scheduler.runForMs(700);
+        }
+        assertThat(getImpairments()).hasSize(2);
+
+        slowDown(1, 40, 0);
+
+        cluster.waitUntil(() -> cluster.getPartition(partitionId).leader() != 1, DETECTION_MS);
+        assertThat(getImpairments()).hasSize(3).containsKey(1);
+    }
+
+    @Test
+    void demotesAMuchSlowerBrokerAlthoughEveryLinkIsLate() {
+        startCluster(9);
+        IntStream.rangeClosed(1, 9).forEach(brokerId -> slowDown(brokerId, 12, 0));
+        assertImpairmentsStay(15_000);
+
+        slowDown(1, 250, 0);
+
+        // A round trip of 11 times the usual one must first fill 3 s of the window to reach four times the usual delay.
+        cluster.waitUntil(() -> cluster.getPartition(partitionId).leader() != 1, 3_000 + DETECTION_MS);
+        assertThat(getImpairments()).isEqualTo(Map.of(1, SLOW_NETWORK));
+    }
+
+    @Test
     void demotesOnlyAboveTheConfiguredMinimumDelay() {
         startCluster(4);
         var change = new AlterTopicConfigsRequest.Change(

@@ -27,6 +27,7 @@ class SlowBrokerSelectionTest {
     private static final int PAUSE_PERIOD_MS = 500;
 
     private static final int SLIGHT_PAUSE_MS = 50;
+    private static final int MEDIUM_PAUSE_MS = 150;
     private static final int SEVERE_PAUSE_MS = 350;
 
     private final List<PartitionId> partitionIds = new ArrayList<>();
@@ -128,24 +129,24 @@ class SlowBrokerSelectionTest {
         assertThat(countLeaderships(5)).isGreaterThan(4);
     }
 
-    /** Six brokers are always slightly slow, and every 10 s two others lose most of their CPU time. */
+    /** Six brokers are always slow, and every 10 s two others lose most of their CPU time. */
     @Test
     void starvedBrokersOfALargeClusterLoseTheirLeadershipsInTurn() {
         startCluster(60);
-        Map<Integer, Integer> slightPausesMs = new HashMap<>();
-        IntStream.range(0, 6).forEach(index -> slightPausesMs.put(10 * index + 1, SLIGHT_PAUSE_MS));
+        Map<Integer, Integer> permanentPausesMs = new HashMap<>();
+        IntStream.range(0, 6).forEach(index -> permanentPausesMs.put(10 * index + 1, MEDIUM_PAUSE_MS));
         List<Integer> otherIds = IntStream.rangeClosed(1, brokerCount)
-                .filter(id -> !slightPausesMs.containsKey(id))
+                .filter(id -> !permanentPausesMs.containsKey(id))
                 .boxed()
                 .collect(Collectors.toList());
         Collections.shuffle(otherIds, new Random(1));
-        runWithPauses(10_000, id -> slightPausesMs.getOrDefault(id, 0));
-        assertThat(listDemotedIds()).isEqualTo(slightPausesMs.keySet());
+        runWithPauses(10_000, id -> permanentPausesMs.getOrDefault(id, 0));
+        assertThat(listDemotedIds()).isEqualTo(permanentPausesMs.keySet());
 
         for (int turn = 0; turn < 6; turn++) {
             List<Integer> starvedIds = otherIds.subList(2 * turn, 2 * turn + 2);
             IntUnaryOperator getPauseMs =
-                    id -> starvedIds.contains(id) ? SEVERE_PAUSE_MS : slightPausesMs.getOrDefault(id, 0);
+                    id -> starvedIds.contains(id) ? SEVERE_PAUSE_MS : permanentPausesMs.getOrDefault(id, 0);
             runWithPauses(DETECTION_MS, getPauseMs);
             assertThat(starvedIds).as("turn %d", turn).allMatch(id -> countLeaderships(id) == 0);
             runWithPauses(10_000 - DETECTION_MS, getPauseMs);

@@ -4,6 +4,7 @@ import static io.runflat.control.protocol.HealthReport.WINDOW_MS;
 
 import io.runflat.control.protocol.HealthReport.LateTime;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,11 @@ final class LateProbeWindow {
      */
     private static final long WARM_UP_MS = 9_000;
 
-    private record LateProbe(long responseTimeMs, long durationMs) {}
+    private record LateProbe(long responseTimeMs, long durationMs, long roundTripMs) {
+        long getWeightedRoundTrip() {
+            return durationMs * roundTripMs;
+        }
+    }
 
     private final Deque<LateProbe> lateProbes = new ArrayDeque<>();
     private final long startTimeMs;
@@ -32,11 +37,11 @@ final class LateProbeWindow {
         this.lastResponseTimeMs = startTimeMs;
     }
 
-    synchronized void addResponse(long nowMs, boolean isLate) {
+    synchronized void addResponse(long nowMs, long roundTripMs, boolean isLate) {
         if (nowMs > lastResponseTimeMs) {
             if (isLate) {
                 removeExpiredProbes(nowMs);
-                lateProbes.add(new LateProbe(nowMs, nowMs - lastResponseTimeMs));
+                lateProbes.add(new LateProbe(nowMs, nowMs - lastResponseTimeMs, roundTripMs));
             }
             lastResponseTimeMs = nowMs;
         }
@@ -54,7 +59,18 @@ final class LateProbeWindow {
         long observedMs = Math.min(WINDOW_MS, nowMs - startTimeMs);
         return new LateTime(
                 Math.clamp(durationsMs.getSum() * WINDOW_MS / observedMs, 0, WINDOW_MS),
-                isRecent ? Math.clamp(durationsMs.getSum() - durationsMs.getMax(), 0, WINDOW_MS) : 0);
+                isRecent ? Math.clamp(durationsMs.getSum() - durationsMs.getMax(), 0, WINDOW_MS) : 0,
+                computeRoundTripMs());
+    }
+
+    private int computeRoundTripMs() {
+        LateProbe longest = lateProbes.stream()
+                .max(Comparator.comparingLong(LateProbe::durationMs))
+                .orElse(new LateProbe(0, 0, 0));
+        long durationMs = lateProbes.stream().mapToLong(LateProbe::durationMs).sum() - longest.durationMs();
+        long weightedSum =
+                lateProbes.stream().mapToLong(LateProbe::getWeightedRoundTrip).sum() - longest.getWeightedRoundTrip();
+        return Math.clamp(durationMs == 0 ? longest.roundTripMs() : weightedSum / durationMs, 0, WINDOW_MS);
     }
 
     private void removeExpiredProbes(long nowMs) {

@@ -157,7 +157,7 @@ final class PeerLink implements ControllerLink.Listener {
         fencedVersion = response.senderFenced() ? response.metadataVersion() : -1;
         long roundTripNanos = loop.getClock().getMonotonicNanos() - response.requestTimeNanos();
         boolean isLate = roundTripNanos > TimeUnit.MILLISECONDS.toNanos(lateThresholdMs.getAsLong());
-        lateProbes.addResponse(loop.getClock().getMonotonicMs(), isLate);
+        lateProbes.addResponse(loop.getClock().getMonotonicMs(), TimeUnit.NANOSECONDS.toMillis(roundTripNanos), isLate);
         if (isLate) {
             rate.recordDelay();
         }

@@ -47,10 +47,18 @@ public record HealthReport(
      * @param totalMs extrapolated if the link is newer than the window
      * @param repeatedMs without the longest probe, so that one pause does not count; 0 once no probe has been late for
      *     2.5 s
+     * @param roundTripMs the mean of the late probes over that time, without the longest unless it is the only one;
+     *     null from release 0.4.0
      */
-    public record LateTime(int totalMs, int repeatedMs) {
+    public record LateTime(
+            int totalMs, int repeatedMs, @Nullable Integer roundTripMs) {
+        /** The result has the round trip of the end that was late for longer. */
         public LateTime computeMaximum(LateTime other) {
-            return new LateTime(Math.max(totalMs, other.totalMs), Math.max(repeatedMs, other.repeatedMs));
+            boolean isLater = repeatedMs == other.repeatedMs ? totalMs >= other.totalMs : repeatedMs > other.repeatedMs;
+            return new LateTime(
+                    Math.max(totalMs, other.totalMs),
+                    Math.max(repeatedMs, other.repeatedMs),
+                    isLater ? roundTripMs : other.roundTripMs);
         }
     }
 

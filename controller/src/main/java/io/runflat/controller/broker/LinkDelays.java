@@ -16,11 +16,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares the late probes of all links. The test is relative to the other links, so a delay that all brokers have
  * makes none of them an outlier. A link has the worse of its two ends' measurements.
+ *
+ * <p>A link's <em>delay</em> is its late time, multiplied by the round trip of the late probes in units of
+ * {@link #UNIT_ROUND_TRIP_MS}. On a busy network every link is often late, and only the round trips differ much.
  */
 final class LinkDelays {
     /** 3% of the window: three lost packets, or three pauses of 150 ms. */
     private static final int MIN_LATE_MS = 300;
 
+    private static final int UNIT_ROUND_TRIP_MS = 20;
     private static final int OUTLIER_FACTOR = 4;
 
     /** Below this, client traffic and its replication saturate no link of 1 Gbit/s. */
@@ -28,15 +32,21 @@ final class LinkDelays {
 
     private static final int BULK_FACTOR = 2;
 
-    record Outlier(int brokerId, Impairment cause, int lateMs, int usualLateMs) {}
+    record Outlier(int brokerId, Impairment cause, int delayMs, int usualDelayMs) {}
 
     private final SortedMap<Integer, HealthReport> reports;
     private final Map<Integer, Map<Integer, LateTime>> lateTimesByBroker = new HashMap<>();
-    private final Map<Integer, Integer> medianLateMsByBroker = new HashMap<>();
+    private final Map<Integer, Integer> medianDelayMsByBroker = new HashMap<>();
     private final int[] sortedTotalsMs;
+
+    /** False during an upgrade from 0.4.0, whose links would otherwise look faster. */
+    private final boolean hasRoundTrips;
 
     LinkDelays(SortedMap<Integer, HealthReport> reports) {
         this.reports = reports;
+        this.hasRoundTrips = reports.values().stream()
+                .flatMap(report -> report.peers().stream())
+                .allMatch(peer -> peer.lateTime() == null || peer.lateTime().roundTripMs() != null);
         Map<BrokerLink, LateTime> lateTimes = new HashMap<>();
         reports.forEach((brokerId, report) -> report.peers().forEach(peer -> {
             if (peer.lateTime() != null && !peer.unreachable() && reports.containsKey(peer.brokerId())) {
@@ -52,9 +62,9 @@ final class LinkDelays {
                     .computeIfAbsent(link.higherId(), _ -> new HashMap<>())
                     .put(link.lowerId(), lateTime);
         });
-        lateTimesByBroker.forEach(
-                (brokerId, links) -> medianLateMsByBroker.put(brokerId, computeMedianLateMs(links.values())));
-        this.sortedTotalsMs = sortValues(lateTimes.values(), LateTime::totalMs);
+        lateTimesByBroker.forEach((brokerId, links) ->
+                medianDelayMsByBroker.put(brokerId, computeMedian(links.values(), this::computeRepeatedDelayMs)));
+        this.sortedTotalsMs = sortValues(lateTimes.values(), this::computeTotalDelayMs);
     }
 
     /**
@@ -64,44 +74,62 @@ final class LinkDelays {
     @Nullable
     Outlier findOutlier(int brokerId) {
         int linkCount = getLateTimes(brokerId).size();
-        int lateMs = computeLateMs(brokerId);
+        int lateMs = computeMedian(getLateTimes(brokerId), LateTime::repeatedMs);
         if (linkCount < 2 || linkCount == sortedTotalsMs.length || lateMs < MIN_LATE_MS) {
             return null;
         }
-        int usualLateMs = computeUsualLateMs(brokerId);
-        if (lateMs < OUTLIER_FACTOR * usualLateMs) {
+        int delayMs = computeDelayMs(brokerId);
+        int usualDelayMs = computeUsualDelayMs(brokerId);
+        if (delayMs < Math.max(MIN_LATE_MS, OUTLIER_FACTOR * usualDelayMs)) {
             return null;
         }
         Impairment cause = isPaused(brokerId) ? Impairment.SLOW_PROCESS : Impairment.SLOW_NETWORK;
         return cause == Impairment.SLOW_NETWORK && hasBulkLoad(brokerId)
                 ? null
-                : new Outlier(brokerId, cause, lateMs, usualLateMs);
+                : new Outlier(brokerId, cause, delayMs, usualDelayMs);
     }
 
     /** Returns whether {@code brokerId} reports, and clients would clearly gain by a move to it from {@code slowId}. */
     boolean isMuchFaster(int brokerId, int slowId) {
-        return reports.containsKey(brokerId) && OUTLIER_FACTOR * computeLateMs(brokerId) < computeLateMs(slowId);
+        return reports.containsKey(brokerId) && OUTLIER_FACTOR * computeDelayMs(brokerId) < computeDelayMs(slowId);
     }
 
     /** A slower peer explains the delay of its link, so a broker between several such peers does not look slow. */
-    private int computeLateMs(int brokerId) {
-        int medianMs = medianLateMsByBroker.getOrDefault(brokerId, 0);
+    private int computeDelayMs(int brokerId) {
+        int medianMs = medianDelayMsByBroker.getOrDefault(brokerId, 0);
         List<LateTime> ownLateTimes = lateTimesByBroker.getOrDefault(brokerId, Map.of()).entrySet().stream()
-                .filter(link -> medianLateMsByBroker.getOrDefault(link.getKey(), 0) <= medianMs)
+                .filter(link -> medianDelayMsByBroker.getOrDefault(link.getKey(), 0) <= medianMs)
                 .map(Map.Entry::getValue)
                 .toList();
-        return ownLateTimes.isEmpty() ? medianMs : Math.min(medianMs, computeMedianLateMs(ownLateTimes));
+        return ownLateTimes.isEmpty()
+                ? medianMs
+                : Math.min(medianMs, computeMedian(ownLateTimes, this::computeRepeatedDelayMs));
+    }
+
+    private int computeRepeatedDelayMs(LateTime lateTime) {
+        return scaleByRoundTrip(lateTime.repeatedMs(), lateTime);
+    }
+
+    private int computeTotalDelayMs(LateTime lateTime) {
+        return scaleByRoundTrip(lateTime.totalMs(), lateTime);
+    }
+
+    private int scaleByRoundTrip(int lateMs, LateTime lateTime) {
+        Integer roundTripMs = lateTime.roundTripMs();
+        return hasRoundTrips && roundTripMs != null
+                ? lateMs * Math.clamp(roundTripMs, UNIT_ROUND_TRIP_MS, HealthReport.WINDOW_MS) / UNIT_ROUND_TRIP_MS
+                : lateMs;
     }
 
     /** Returns the lower median, so more than half of the links are at least as late. */
-    private static int computeMedianLateMs(Collection<LateTime> lateTimes) {
-        int[] valuesMs = sortValues(lateTimes, LateTime::repeatedMs);
+    private static int computeMedian(Collection<LateTime> lateTimes, ToIntFunction<LateTime> getValue) {
+        int[] valuesMs = sortValues(lateTimes, getValue);
         return valuesMs.length == 0 ? 0 : valuesMs[(valuesMs.length - 1) / 2];
     }
 
     /** Returns the upper median of the other links. Their single pauses count, since a shared loss recurs at random. */
-    private int computeUsualLateMs(int brokerId) {
-        int[] ownTotalsMs = sortValues(getLateTimes(brokerId), LateTime::totalMs);
+    private int computeUsualDelayMs(int brokerId) {
+        int[] ownTotalsMs = sortValues(getLateTimes(brokerId), this::computeTotalDelayMs);
         int index = (sortedTotalsMs.length - ownTotalsMs.length) / 2;
         for (int ownTotalMs : ownTotalsMs) {
             index += ownTotalMs <= sortedTotalsMs[index] ? 1 : 0;

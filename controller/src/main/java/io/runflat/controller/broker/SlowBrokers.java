@@ -37,11 +37,16 @@ final class SlowBrokers {
 
     /** One needless demotion leaves room for a fault. */
     private static final int MIN_DEMOTION_LIMIT = 2;
+    /**
+     * Demotions beyond {@link #MIN_DEMOTION_LIMIT} need this delay ratio: a mean round trip of 20 ms. A large cluster
+     * always has slight outliers, each of which delays few records, whereas its demotion loads its peers.
+     */
+    private static final double SEVERE_DELAY_RATIO = 1;
 
-    /** At the limit, an outlier replaces a demoted broker if its late share is this many times as high. */
+    /** At the limit, an outlier replaces a demoted broker if its delay ratio is this many times as high. */
     private static final int REPLACEMENT_FACTOR = 2;
 
-    /** Of a demoted broker's late share. Its delay may have ended only because it has no leaderships. */
+    /** Of a demoted broker's delay ratio. Its delay may have ended only because it has no leaderships. */
     private static final long HALF_LIFE_MS = 3_000;
 
     /** Covers the return of the leaderships to a restored broker, and the end of their receivers' late time. */
@@ -60,10 +65,13 @@ final class SlowBrokers {
         private long lastDemotedTimeMs;
         private long outlierMs;
         private long healthyMs;
-        private int initialLateMs;
+        private int initialDelayMs;
 
-        /** The share of the time in which its links are late. While it is demoted, the decaying maximum of that. */
-        private double lateShare;
+        /**
+         * The delay of its links, as in {@link LinkDelays}, per elapsed time. While it is demoted, the decaying maximum
+         * of that.
+         */
+        private double delayRatio;
 
         /** The slow broker whose leaderships explain a delay of this one until {@link #sourceExpiryMs}. */
         private @Nullable BrokerState source;
@@ -109,15 +117,17 @@ final class SlowBrokers {
                 candidates.add(new Candidate(state, outlier));
             }
         }
-        boolean isAtLimit = demoted.size() >= Math.max(MIN_DEMOTION_LIMIT, brokers.size() / BROKERS_PER_DEMOTION);
-        demoted.sort(Comparator.comparingDouble(state -> state.lateShare));
-        candidates.sort(Comparator.comparingDouble(candidate -> -candidate.state().lateShare));
+        int severeLimit = Math.max(MIN_DEMOTION_LIMIT, brokers.size() / BROKERS_PER_DEMOTION);
+        demoted.sort(Comparator.comparingDouble(state -> state.delayRatio));
+        candidates.sort(Comparator.comparingDouble(candidate -> -candidate.state().delayRatio));
         for (Candidate candidate : candidates) {
             BrokerState state = candidate.state();
+            boolean isAtLimit =
+                    demoted.size() >= (state.delayRatio >= SEVERE_DELAY_RATIO ? severeLimit : MIN_DEMOTION_LIMIT);
             if (state.source != null && timeMs < state.source.nextSecondaryTimeMs) {
                 logRefusal(
                         candidate, elapsedMs, "the delay followed the leaderships of broker " + state.source.brokerId);
-            } else if (isAtLimit && state.lateShare <= REPLACEMENT_FACTOR * demoted.getFirst().lateShare) {
+            } else if (isAtLimit && state.delayRatio <= REPLACEMENT_FACTOR * demoted.getFirst().delayRatio) {
                 logRefusal(candidate, elapsedMs, demoted.size() + " demoted brokers are about as slow or slower");
             } else {
                 if (isAtLimit) {
@@ -132,16 +142,16 @@ final class SlowBrokers {
 
     private void updateState(BrokerState state, @Nullable Outlier outlier, long elapsedMs) {
         if (outlier != null && state.outlierMs == 0) {
-            state.initialLateMs = outlier.lateMs();
+            state.initialDelayMs = outlier.delayMs();
         }
         state.outlierMs = outlier == null ? 0 : state.outlierMs + elapsedMs;
         state.healthyMs = outlier == null ? state.healthyMs + elapsedMs : 0;
-        double lateShare = outlier == null ? 0 : computeLateShare(state, outlier);
+        double delayRatio = outlier == null ? 0 : computeDelayRatio(state, outlier);
         if (state.cause == null) {
-            state.lateShare = lateShare;
+            state.delayRatio = delayRatio;
         } else {
             double decay = Math.pow(0.5, (double) elapsedMs / state.halfLifeBackoff.scalePeriodMs(HALF_LIFE_MS));
-            state.lateShare = Math.max(lateShare, decay * state.lateShare);
+            state.delayRatio = Math.max(delayRatio, decay * state.delayRatio);
             state.lastDemotedTimeMs = timeMs;
             if (state.healthyMs >= state.healthyPeriodBackoff.scalePeriodMs(HEALTHY_PERIOD_MS)) {
                 restoreBroker(state);
@@ -155,20 +165,19 @@ final class SlowBrokers {
         }
     }
 
-    /** The late time of a new delay still grows, so its rate of growth is the better estimate. */
-    private static double computeLateShare(BrokerState state, Outlier outlier) {
-        return Math.clamp(
-                (double) (outlier.lateMs() - state.initialLateMs) / Math.max(state.outlierMs, CONFIRMATION_MS),
-                (double) outlier.lateMs() / HealthReport.WINDOW_MS,
-                1);
+    /** A new delay has not filled the window, so its rate of growth is the better estimate. */
+    private static double computeDelayRatio(BrokerState state, Outlier outlier) {
+        return Math.max(
+                (double) (outlier.delayMs() - state.initialDelayMs) / Math.max(state.outlierMs, CONFIRMATION_MS),
+                (double) outlier.delayMs() / HealthReport.WINDOW_MS);
     }
 
     private static void logRefusal(Candidate candidate, long elapsedMs, String reason) {
         if (candidate.state().outlierMs - elapsedMs < CONFIRMATION_MS) {
             LOG.warn(
-                    "Broker {} is slow but keeps its leaderships: its links were late for {} ms of the window, and {}",
+                    "Broker {} is slow but keeps its leaderships: its links had a delay of {} ms in the window, and {}",
                     candidate.outlier().brokerId(),
-                    candidate.outlier().lateMs(),
+                    candidate.outlier().delayMs(),
                     reason);
         }
     }
@@ -176,11 +185,11 @@ final class SlowBrokers {
     private void demoteBroker(BrokerState state, Outlier outlier) {
         CodeProbes.recordHit("controller.slow_broker_demoted");
         LOG.warn(
-                "Broker {} is demoted for {}: its links were late for {} ms of the window, and the others for {} ms",
+                "Broker {} is demoted for {}: its links had a delay of {} ms in the window, and the others {} ms",
                 outlier.brokerId(),
                 outlier.cause(),
-                outlier.lateMs(),
-                outlier.usualLateMs());
+                outlier.delayMs(),
+                outlier.usualDelayMs());
         state.cause = outlier.cause();
         state.lastDemotedTimeMs = timeMs;
         state.healthyPeriodBackoff.recordFailure(timeMs);

@@ -30,14 +30,28 @@ class LinkDelaysTest {
         assertThat(delays.findOutlier(1) != null).isEqualTo(isOutlier);
     }
 
+    /** A broker of release 0.4.0 reports no round trip. */
+    @ParameterizedTest
+    @CsvSource({"60, 30, true", "59, 30, false", "600, , false"})
+    void roundTripsCountIfAllBrokersReportThem(int roundTripMs, Integer otherRoundTripMs, boolean isOutlier) {
+        LateTime slow = new LateTime(6_000, 6_000, roundTripMs);
+        Peer third = new Peer(3, false, new LateTime(3_000, 3_000, otherRoundTripMs));
+        LinkDelays delays = new LinkDelays(new TreeMap<>(Map.of(
+                1, createReport(0, new Peer(2, false, slow), new Peer(3, false, slow)),
+                2, createReport(0, third),
+                3, createReport(0))));
+
+        assertThat(delays.findOutlier(1) != null).isEqualTo(isOutlier);
+    }
+
     /** The first two values apply to both links of broker 1. The third link has had one late probe. */
     private static LinkDelays createDelays(
             int inboundMs, int outboundMs, int otherTotalMs, int megabytesPerSecond, int otherMegabytesPerSecond) {
-        LateTime outbound = new LateTime(outboundMs, outboundMs);
-        Peer first = new Peer(1, false, new LateTime(inboundMs, inboundMs));
+        LateTime outbound = new LateTime(outboundMs, outboundMs, 20);
+        Peer first = new Peer(1, false, new LateTime(inboundMs, inboundMs, 20));
         return new LinkDelays(new TreeMap<>(Map.of(
                 1, createReport(megabytesPerSecond, new Peer(2, false, outbound), new Peer(3, false, outbound)),
-                2, createReport(otherMegabytesPerSecond, first, new Peer(3, false, new LateTime(otherTotalMs, 0))),
+                2, createReport(otherMegabytesPerSecond, first, new Peer(3, false, new LateTime(otherTotalMs, 0, 20))),
                 3, createReport(otherMegabytesPerSecond, first))));
     }
 
