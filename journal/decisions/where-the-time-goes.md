@@ -219,3 +219,48 @@ The balancer lowered the busiest shard from 148% to 113% of the mean within six 
 
 Questions for a fifth of the fleet, and then for 60 brokers, before any change for speed: with the replay on machines of its own, does it still delay the tail?
 What do stalls of 7 and 30 s cost when each broker has 160 client connections? Which brokers set the p99, and are they demoted?
+Then, for 12 brokers with the fleet's 160 client connections each: which way of combining replication messages and WAL writes lowers the latency when packets are expensive?
+
+### Before the changes
+
+`09547091` ran **once** for 490 s on 60 brokers and 40 load machines of 8 cores, with JSON records. Ten more machines replayed the first 246 GB of the same topics with stock consumers, after the page caches were dropped.
+Disks stalled for 2, 7 and 30 s, a broker was killed, and 49 brokers restarted rack by rack. Thirty-eight load machines read all their 745 M records back without a violation; two starved ones had not finished when the machines were returned.
+One producer fell behind by its delivery timeout of 300 s, and 163,328 of its sends failed.
+
+| ms | Typical request: half | 90% | Last | Slowest 1%: half | 90% | Last |
+|---|---|---|---|---|---|---|
+| **Limit on idle machines**, counted as above | 10 | | | 15 | | |
+| **Limit on these machines**: the relay afterwards, without linger | 20 | 49 | 122 | 6,800 | 6,900 | 6,900 |
+| **End to end**, the whole run | 45 | 59 | 137 | 2,800 | 65,000 | 294,000 |
+| The first 38 s, without a fault | 41 | 56 | 134 | 232 | 1,900 | 27,000 |
+| In the replay | 46 | 57 | 444 | 1,400 | 85,000 | 302,000 |
+| Led by the broker with a stall of 2 s | 41 | 63 | 236 | 89 | 129 | 418 |
+| Of 7 s | 38 | 50 | 463 | 213 | 297 | 1,350 |
+| Led by the killed broker | 48 | 73 | 120,000 | 1,040 | 1,160 | 143,000 |
+| Stages in the first 38 s: the leader appends | 0.2 | 0.5 | 2.1 | 5 | 9 | 37 |
+| It commits | 17 | 20 | 39 | 46 | 77 | 469 |
+| of which the round trip to a follower | 16 | 21 | 25 | 49 | 92 | 1,800 |
+| a WAL write, within that trip | 3.8 | 4.9 | 6.9 | 12 | 25 | 76 |
+| The record waits for a Fetch | 6 | 10 | 19 | 44 | 65 | 196 |
+
+The relay's run before the job failed to start, and its run afterwards shared the machines with the two unfinished read-backs. The replays of the 40 topics ended after 107 s (half), 180 s (90%) and 266 s.
+
+| Cores of 8 | Brokers: half | 90% | Load machines: half |
+|---|---|---|---|
+| Computing in the JVM, with its system calls | 1.99 | 2.27 | 2.77 |
+| Sending and receiving in the tunnels and their kernel workers | 1.89 | 2.11 | 1.94 |
+| Taken by the host | 0.58 | 1.54 | 0.71 |
+| Idle while waiting for the disk, which was 13% busy | 0.06 | 0.10 | |
+| Idle | 3.52 | 4.11 | 2.67 |
+| Threads waiting for a core: JVM; tunnels | 0.8; 2.5 | 1.3; 3.7 | |
+| Packets sent per second | 22,200 | 26,500 | |
+
+**Why the last were last.** From the 40th second, one broker lost 3.8 cores to its host. Its commits took 320 ms typically and 4 to 6 s at worst, and it kept its leaderships to the end, because six other brokers held the tokens.
+It alone set the median machine's p99, in every window. It also sent its full share of the replay. Partitions of the brokers with stalled disks were *faster* than the rest.
+
+A fifth of the fleet had better hosts: the relay had a p50 of 6.6 ms and a p99 of 18. There the job had 25 and 76 ms without a fault, and 28 and 256 during a replay of 1.1 GB/s, although its acknowledgments hardly changed.
+So a replay does delay the tail consumers when it has machines of its own.
+
+In order of the measured effect: the slowest brokers must get the tokens; a late broker's replay must yield; a long stall must not move leaders at once; and the brokers must send fewer packets.
+
+**A mistake in the method.** One comparison of variants created its topics while brokers were still registering, so they received 22 to 151 MB/s instead of 84. It was discarded.
