@@ -10,6 +10,7 @@ import io.runflat.common.TopicId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.DeletedPrefixes;
+import io.runflat.metadata.Impairment;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import io.runflat.server.status.NamedPartition;
@@ -45,6 +46,23 @@ class NamedPartitionTest {
         NamedPartition partition = createPartition(List.of(1, 2, 3), List.of(4));
         assertThat(listNeededBrokers(partition)).isEmpty();
         assertThat(partition.isUnderReplicated(image)).isFalse();
+    }
+
+    @Test
+    void summaryNamesTheDemotedMemberThatBlocksARestart() {
+        NamedPartition partition = createPartition(List.of(1, 2, 3), List.of());
+        SortedMap<Integer, BrokerInfo> brokers = new TreeMap<>(image.brokers());
+        var directories = brokers.get(2).directories();
+        var endpoint = new Endpoint("broker", 2);
+        brokers.put(
+                2,
+                new BrokerInfo(2, 1, null, Map.of(), endpoint, 1, directories, false, false, Impairment.SLOW_NETWORK));
+        var demotedImage = new ClusterImage(1, 1, brokers, new TreeMap<>(), new TreeMap<>());
+
+        assertThat(partition.dependsOnBroker(demotedImage, 1)).isTrue();
+        assertThat(partition.createSummary(demotedImage, List.of()).toString()).contains("slow or stopping on [2]");
+        assertThat(partition.createSummary(image, List.of()).unhealthyReplicas())
+                .isEmpty();
     }
 
     private List<Integer> listNeededBrokers(NamedPartition partition) {

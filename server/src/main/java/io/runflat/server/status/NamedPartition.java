@@ -33,6 +33,7 @@ public record NamedPartition(String topic, PartitionId id, PartitionInfo info, b
             List<Integer> isr,
             int minInsyncReplicas,
             List<Integer> targetReplicas,
+            List<Integer> unhealthyReplicas,
             List<Integer> damagedReplicas,
             List<Integer> incompleteReplicas,
             List<Substitute> substitutes,
@@ -41,7 +42,7 @@ public record NamedPartition(String topic, PartitionId id, PartitionInfo info, b
             boolean stalled) {
         @Override
         public String toString() {
-            return "%s-%d: leader %s, replicas %s, ISR %s, min.insync.replicas %d%s%s%s%s%s%s%s"
+            return "%s-%d: leader %s, replicas %s, ISR %s, min.insync.replicas %d%s%s%s%s%s%s%s%s"
                     .formatted(
                             topic,
                             partition,
@@ -51,6 +52,7 @@ public record NamedPartition(String topic, PartitionId id, PartitionInfo info, b
                             minInsyncReplicas,
                             stalled ? ", cannot commit" : "",
                             targetReplicas.isEmpty() ? "" : ", moving to " + targetReplicas,
+                            unhealthyReplicas.isEmpty() ? "" : ", slow or stopping on " + unhealthyReplicas,
                             damagedReplicas.isEmpty() ? "" : ", damaged on " + damagedReplicas,
                             incompleteReplicas.isEmpty() ? "" : ", incomplete on " + incompleteReplicas,
                             substitutes.stream()
@@ -157,6 +159,7 @@ public record NamedPartition(String topic, PartitionId id, PartitionInfo info, b
                 getWritableIsr(image),
                 info.minInsyncReplicas(),
                 info.targetReplicas(),
+                getUnhealthyReplicas(image),
                 getDamagedReplicas(image),
                 info.incompleteReplicas(),
                 info.substitutes(),
@@ -169,6 +172,13 @@ public record NamedPartition(String topic, PartitionId id, PartitionInfo info, b
     public List<Integer> getDamagedReplicas(ClusterImage image) {
         return info.replicas().stream()
                 .filter(brokerId -> getBroker(image, brokerId).hasDamagedReplica(id))
+                .toList();
+    }
+
+    /** The writable ISR members whose broker is demoted or stopping, or whose directory is degraded. */
+    private List<Integer> getUnhealthyReplicas(ClusterImage image) {
+        return getWritableIsr(image).stream()
+                .filter(brokerId -> !getBroker(image, brokerId).isHealthy(info.getDirectoryId(brokerId)))
                 .toList();
     }
 
