@@ -6,6 +6,7 @@ import io.runflat.server.config.Machine;
 import io.runflat.server.config.NodeConfig;
 import io.runflat.server.config.PropertiesFile;
 import io.runflat.server.process.HostAccess;
+import io.runflat.server.process.JvmThreadScheduler;
 import io.runflat.server.process.NodeProcess;
 import io.runflat.transport.netty.FatalErrors;
 import java.io.IOException;
@@ -104,6 +105,7 @@ final class ServerCommand implements Callable<Integer> {
                 "Runflat node {} is serving, {} ms after its start",
                 config.getNodeId(),
                 ManagementFactory.getRuntimeMXBean().getUptime());
+        JvmThreadScheduler.startScheduling();
         AotCacheCommand.createMissingCache(machine);
         Thread.currentThread().join();
     }
