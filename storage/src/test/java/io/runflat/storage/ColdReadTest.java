@@ -13,6 +13,7 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +72,10 @@ class ColdReadTest {
                 .map(log -> new Client(log, 0))
                 .toList();
 
+        assertReplayReadsLittleMore(clients);
+    }
+
+    private void assertReplayReadsLittleMore(List<Client> clients) {
         for (int count = 0; clients.stream().anyMatch(client -> client.offset < client.log.getEndOffset()); count++) {
             assertThat(count).isLessThan(1_000);
             clients.forEach(Client::readBatches);
@@ -80,6 +85,19 @@ class ColdReadTest {
         long deliveredBytes =
                 clients.stream().mapToLong(client -> client.deliveredBytes).sum();
         assertThat(diskReadBytes.get()).isBetween(deliveredBytes / 2, deliveredBytes * 5 / 4);
+    }
+
+    /** The segment's mean share of references says nothing about either half. */
+    @Test
+    void replayOfLargeAndThenSmallBatchesReadsLittleMoreThanItDelivers() {
+        List<PartitionLog> logs = writeLogs(1, true, log -> {
+            // WAL files of large batches make their successors shared ones.
+            storage.appendCommittedBatches(storage.createLog(1_000), 500, 100_000);
+            storage.appendCommittedBatches(log, 100, 100_000);
+            storage.appendCommittedBatches(log, 500, 20_000);
+        });
+
+        assertReplayReadsLittleMore(List.of(new Client(logs.getFirst(), 0)));
     }
 
     @Test
@@ -102,6 +120,10 @@ class ColdReadTest {
     }
 
     private List<PartitionLog> writeLogs(int logCount, int batchCount, int batchBytes, boolean sharesFiles) {
+        return writeLogs(logCount, sharesFiles, log -> storage.appendCommittedBatches(log, batchCount, batchBytes));
+    }
+
+    private List<PartitionLog> writeLogs(int logCount, boolean sharesFiles, Consumer<PartitionLog> writer) {
         StorageConfig defaults = StorageConfig.createDefault(1L << 30, 1L << 30)
                 .withMemoryBudget(16 << 20)
                 .withScrub(StorageConfig.Scrub.DISABLED);
@@ -113,7 +135,7 @@ class ColdReadTest {
         storage.scheduler.runUntilComplete(storage.directory.start(SimulatedStorage.FORMATION_ID));
         List<PartitionLog> logs =
                 IntStream.range(0, logCount).mapToObj(storage::createLog).toList();
-        logs.forEach(log -> storage.appendCommittedBatches(log, batchCount, batchBytes));
+        logs.forEach(writer);
         // These displace the others from the memory.
         for (int index = 0; index < 200; index++) {
             storage.appendCommittedBatches(storage.createLog(logCount + index), 1, 100_000);

@@ -67,6 +67,12 @@ final class ExtentQueries {
         if (hasLargeBatches) {
             scanner.limitReadBytes(Math.max(read.sizeBytes() / 8, segment.indexIntervalBytes() / 4));
         }
+        if (segment.hasReferences()) {
+            // The share of references varies within a segment, so only the batches that were read predict the next.
+            boolean needsSeek = read.positionHint() == SegmentQuery.UNKNOWN_POSITION;
+            scanner.startWithReadBytes(
+                    Math.max(read.sizeBytes() / 32, needsSeek ? segment.indexIntervalBytes() / 4 : 1));
+        }
         if (!seekToBatch(read.offset(), read.positionHint()) || !scanner.loadBatch()) {
             return describeCorruption();
         }
@@ -89,12 +95,12 @@ final class ExtentQueries {
         Chunk result = Objects.requireNonNull(chunk);
         // With many readers, the requested size is less than a block.
         long endPosition = isWhole ? scanner.getNextPosition() : scanner.getPreviousPosition();
+        long startPosition =
+                endPosition - (scanner.getReference() == null ? scanner.getStoredBytes() : BatchReference.SIZE);
         try {
             while (isWhole
                     && !scanner.hasReachedReadLimit()
-                    && scanner.nextBatchWithin(
-                            read.sizeBytes() - result.getSizeBytes(),
-                            hasLargeBatches || allowsFurtherRead(result.getSizeBytes(), result.getCapacityBytes()))
+                    && advanceToNextBatch(read, result, endPosition - startPosition, hasLargeBatches)
                     && !scanner.isAtPlaceholder()
                     && result.hasSpace(scanner.getBatchBytes())
                     && result.getSizeBytes() + scanner.getBatchBytes() <= read.sizeBytes()
@@ -107,6 +113,19 @@ final class ExtentQueries {
             throw e;
         }
         return new ReadResult.Batches(result, endPosition);
+    }
+
+    /** {@code fileBytes} is the part of the segment's file that has yielded the batches of {@code result}. */
+    private boolean advanceToNextBatch(
+            SegmentQuery.ReadBatches read, Chunk result, long fileBytes, boolean hasLargeBatches) throws IOException {
+        int remainingBytes = read.sizeBytes() - result.getSizeBytes();
+        if (!segment.hasReferences()) {
+            return scanner.nextBatchWithin(
+                    remainingBytes,
+                    hasLargeBatches || allowsFurtherRead(result.getSizeBytes(), result.getCapacityBytes()));
+        }
+        scanner.setExpectedBytes(Math.clamp(fileBytes * remainingBytes / result.getSizeBytes(), 0, read.sizeBytes()));
+        return scanner.nextBatchWithin(remainingBytes, remainingBytes > read.sizeBytes() / 8);
     }
 
     private ReadResult readStored(SegmentQuery.ReadStored read) throws IOException {

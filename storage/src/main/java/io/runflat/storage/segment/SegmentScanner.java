@@ -39,6 +39,9 @@ final class SegmentScanner implements Closeable {
     private int maxReadBytes;
     private int readBytes;
 
+    /** Bounds the next read without affecting the growth of {@link #readBytes}. */
+    private int expectedBytes = Integer.MAX_VALUE;
+
     /** A larger plain batch is not read. */
     private int maxLoadedBatchBytes = Integer.MAX_VALUE;
 
@@ -178,6 +181,16 @@ final class SegmentScanner implements Closeable {
     void limitReadBytes(int sizeBytes) {
         maxReadBytes = Math.min(maxReadBytes, sizeBytes);
         readBytes = Math.min(readBytes, sizeBytes);
+    }
+
+    /** Makes the reads start with {@code sizeBytes} of the file, and grow from there. */
+    void startWithReadBytes(int sizeBytes) {
+        readBytes = Math.min(readBytes, sizeBytes);
+    }
+
+    /** Sets how much more of the file the caller expects to need. A read still completes the current batch. */
+    void setExpectedBytes(int sizeBytes) {
+        expectedBytes = sizeBytes;
     }
 
     /** Like {@link #nextBatch}, but reads no plain batch above {@code maxBytes}. */
@@ -417,7 +430,8 @@ final class SegmentScanner implements Closeable {
         }
         if (!isInWindow(position, length) && allowRead && file != null) {
             long startPosition = Blocks.alignDown(position);
-            long endPosition = Math.min(segment.endPosition(), Math.max(position + length, startPosition + readBytes));
+            long readEndPosition = Math.min(startPosition + readBytes, position + expectedBytes);
+            long endPosition = Math.min(segment.endPosition(), Math.max(position + length, readEndPosition));
             ByteBuffer buffer = readBuffer.prepareBuffer((int) (Blocks.alignUp(endPosition) - startPosition));
             // The blocks that the window already has move to its start.
             int keptBytes = startPosition < windowPosition
