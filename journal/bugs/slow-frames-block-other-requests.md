@@ -4,7 +4,7 @@ The load `slow-frames` of the stress suite found it: 1,600 connections send requ
 
 **Cause.** The slow frames filled the pool and both [reserves](../decisions/connection-memory.md), and each received just enough not to count as stalled.
 
-**Fix.** A quarter of each reserve admits only requests whose rest is already in the socket, by `FIONREAD`. After 4 s, a frame also counts as stalled if its rate cannot complete it before its timeout.
+**Fix.** A quarter of each reserve admits only requests whose rest is already in the socket, by `FIONREAD`. For a frame above 64 KiB, 32 KiB suffice if its connection has completed one before: without that, stalled frames of 900 KB still delayed a producer by 14 s once its requests exceeded its socket buffer. After 4 s, a frame also counts as stalled if its rate cannot complete it before its timeout.
 
 **Tests.** `ReadAdmissionTest`, `ReceiveQueueTest`.
 

@@ -15,8 +15,8 @@ Twelve directories took at least 1.5 GiB on any machine, and a larger heap or an
 | One shared counter for all direct memory | Not built. One kind of load could then starve the others, and the produce path would get a contended counter |
 | Storage first, while the pools keep 1/96 of the memory | Chosen: `MemoryPlan`. Storage keeps its quarter from 2 GiB |
 
-A frame's buffer grew fourfold whenever the pool was not exhausted, so one connection could take four times the pool, and its last copy needed almost twice the frame.
-It now grows only into the pool's free part, unless a reserve has admitted it, and its last copy is a quarter of the frame.
+A frame's buffer grew fourfold whenever the pool was not exhausted, so one connection could take four times the pool.
+It now grows only into the pool's free part, unless a reserve has admitted it.
 
 ## Cost
 

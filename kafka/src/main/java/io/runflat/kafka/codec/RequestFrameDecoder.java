@@ -172,12 +172,8 @@ public final class RequestFrameDecoder {
         if (current != null && current.capacity() >= requiredBytes) {
             return current;
         }
-        // Counting down from the frame's size keeps the last copy, which needs both buffers, at a quarter of it.
-        int capacity = frameSize;
-        while (capacity / GROWTH_FACTOR >= Math.max(1, requiredBytes)) {
-            capacity /= GROWTH_FACTOR;
-        }
-        capacity = (int) Math.min(capacity, requiredBytes + getMaxAheadBytes.getAsLong());
+        long aheadBytes = Math.min((GROWTH_FACTOR - 1L) * requiredBytes, getMaxAheadBytes.getAsLong());
+        int capacity = (int) Math.min(frameSize, requiredBytes + aheadBytes);
         ByteBuf larger = allocator.directBuffer(capacity, capacity);
         memory.addBytes(capacity);
         if (current != null) {

@@ -21,6 +21,7 @@ import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.security.ClientSession;
 import io.runflat.transport.netty.ReceiveQueue;
 import io.runflat.transport.tls.TlsErrors;
+import io.runflat.transport.netty.SocketStatistics;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -46,6 +47,9 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
 
     /** Reading pauses while this much input waits for its turn. */
     private static final int MAX_QUEUED_INPUT_BYTES = 1 << 20;
+
+    /** The input of closed connections may fill {@link Pool#REQUESTS} up to this multiple of its limit. */
+    private static final int CLOSED_INPUT_LIMIT_FACTOR = 3;
 
     private final ClientConnection connection;
     private final Channel channel;
@@ -80,6 +84,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
 
     private boolean memoryRetryScheduled;
     private boolean turnScheduled;
+    private boolean isInputTruncated;
 
     public ConnectionHandler(
             ClientConnection connection, ApiRegistry registry, ConnectionPacer pacer, InputBarrier inputBarrier) {
@@ -140,7 +145,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf input = (ByteBuf) message;
-        if (connection.isClosed()) {
+        if (connection.isClosed() || mustDiscardInput()) {
             input.release();
             return;
         }
@@ -152,6 +157,22 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
             setReading(false);
         }
         resumeDispatching();
+    }
+
+    /**
+     * Netty reads all that a closed socket holds, even while reading is suspended. The client can get no response to
+     * the discarded requests, and none of its later ones is applied.
+     */
+    private boolean mustDiscardInput() {
+        if (!isInputTruncated
+                && limits.getBudget(Pool.REQUESTS).hasReachedMultiple(CLOSED_INPUT_LIMIT_FACTOR)
+                && !channel.config().isAutoRead()
+                && !(readAdmission.isFrameAdmitted() && frames.getMissingFrameBytes() > 0)
+                && SocketStatistics.isClosedByPeer(channel)) {
+            CodeProbes.recordHit("kafka.closed_input_discarded");
+            isInputTruncated = true;
+        }
+        return isInputTruncated;
     }
 
     @Override

@@ -33,6 +33,9 @@ public final class ReadAdmission {
     /** A frame asks for a reservation after this many bytes, which include the fields that select its quota. */
     private static final int MIN_PREFIX_BYTES = 1024;
 
+    /** Half of Linux's initial receive window. */
+    private static final int MIN_WINDOW_BYTES = 32 * 1024;
+
     private final ClientMemory pools;
     private final ClientMemoryBudget memory;
     private final AtomicLong totalHeldBytes;
@@ -49,6 +52,10 @@ public final class ReadAdmission {
     /** Whether {@link #frameReservation} is granted and the frame has passed its quota. */
     private boolean isFrameAdmitted;
 
+    /** These count only frames above {@link #TINY_REQUEST_BYTES}. */
+    private boolean hasSeenPartialFrame;
+
+    private boolean hasCompletedPartialFrame;
     private long observedCompletedCount;
     private int observedMissingBytes;
     private int checkCount;
@@ -83,6 +90,7 @@ public final class ReadAdmission {
      */
     public boolean tryAdmitRead(
             boolean hasRequestsInFlight, int partialFrameSize, int receivedBytes, BooleanSupplier muteForQuota) {
+        hasSeenPartialFrame |= partialFrameSize > TINY_REQUEST_BYTES;
         if (isFrameAdmitted) {
             return true;
         }
@@ -111,10 +119,20 @@ public final class ReadAdmission {
             frameReservation = pools.getReserve(partialFrameSize).addReservation(partialFrameSize, grantListener);
             observedCompletedCount = frameReservation.getCompletedCount();
         }
-        if (!frameReservation.isGranted() && hasUnreadBytes.test(Integer.MAX_VALUE)) {
+        if (!frameReservation.isGranted() && isFrameBuffered(partialFrameSize)) {
             frameReservation.markBuffered();
         }
         return hasGrant() && tryAdmitGrantedFrame(muteForQuota);
+    }
+
+    /**
+     * A large frame may exceed its socket's buffer. A filled window then suffices, if the client has completed such
+     * frames before. No frame may exceed the part of the reserve for buffered requests.
+     */
+    private boolean isFrameBuffered(int frameBytes) {
+        boolean needsOnlyWindow = hasCompletedPartialFrame && frameBytes > SMALL_REQUEST_BYTES;
+        return frameBytes <= pools.getReserve(frameBytes).getBufferedLimitBytes()
+                && hasUnreadBytes.test(needsOnlyWindow ? MIN_WINDOW_BYTES : frameBytes);
     }
 
     private boolean tryAdmitGrantedFrame(BooleanSupplier muteForQuota) {
@@ -173,6 +191,7 @@ public final class ReadAdmission {
     }
 
     public void recordCompleteFrame() {
+        hasCompletedPartialFrame = hasSeenPartialFrame;
         if (frameReservation != null && isFrameAdmitted) {
             frameReservation.recordCompletion();
             releaseHeldReservation();

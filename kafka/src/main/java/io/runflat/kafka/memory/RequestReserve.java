@@ -110,6 +110,10 @@ final class RequestReserve {
         return reservation;
     }
 
+    long getBufferedLimitBytes() {
+        return bufferedQueue.share.getLimitBytes();
+    }
+
     private void grantReservations(GrantQueue queue, boolean prefersNewest) {
         SequencedSet<Reservation> candidates = prefersNewest ? queue.waiting.reversed() : queue.waiting;
         while (!candidates.isEmpty() && queue.share.tryAddBytes(candidates.getFirst().sizeBytes)) {

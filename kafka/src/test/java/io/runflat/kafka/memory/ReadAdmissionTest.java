@@ -30,7 +30,7 @@ final class ReadAdmissionTest {
         Client last = addClients(frameBytes, false).getLast();
         assertThat(last.tryAdmitRead()).isFalse();
 
-        last.isBuffered = true;
+        last.unreadBytes = frameBytes;
 
         assertThat(last.tryAdmitRead()).isTrue();
     }
@@ -48,6 +48,22 @@ final class ReadAdmissionTest {
             client.admission.recordCompleteFrame();
             client.admission.releaseHeldReservation();
         }
+    }
+
+    @Test
+    void requestAboveItsSocketBufferDoesNotWaitIfItsClientHasCompletedOne() {
+        int frameBytes = 900_000;
+        Client established = new Client(frameBytes, true);
+        assertThat(established.tryAdmitRead()).isTrue();
+        established.admission.recordCompleteFrame();
+        established.admission.releaseHeldReservation();
+        Client unknown = addClients(frameBytes, false).getLast();
+
+        established.unreadBytes = 100_000;
+        unknown.unreadBytes = 100_000;
+
+        assertThat(unknown.tryAdmitRead()).isFalse();
+        assertThat(established.tryAdmitRead()).isTrue();
     }
 
     /** Its connection would close after 20 to 30 s in any case. */
@@ -77,13 +93,13 @@ final class ReadAdmissionTest {
     private final class Client {
         final ReadAdmission admission;
         private final int frameBytes;
-        boolean isBuffered;
+        int unreadBytes;
 
-        Client(int frameBytes, boolean isInitiallyBuffered) {
+        Client(int frameBytes, boolean isBuffered) {
             this.frameBytes = frameBytes;
-            this.isBuffered = isInitiallyBuffered;
+            this.unreadBytes = isBuffered ? frameBytes : 0;
             this.admission = new ReadAdmission(
-                    memory, new HeldBatchMemory(UnpooledByteBufAllocator.DEFAULT, memory), _ -> isBuffered, () -> {});
+                    memory, new HeldBatchMemory(UnpooledByteBufAllocator.DEFAULT, memory), byteCount -> unreadBytes >= byteCount, () -> {});
         }
 
         boolean tryAdmitRead() {

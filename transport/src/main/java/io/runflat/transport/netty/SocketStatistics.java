@@ -46,6 +46,16 @@ public final class SocketStatistics {
         }
     }
 
+    /** Returns whether the peer has closed or reset the connection. Its input may be unread. False without epoll. */
+    public static boolean isClosedByPeer(Channel channel) {
+        try {
+            return channel instanceof EpollSocketChannel socket
+                    && (!socket.isOpen() || socket.tcpInfo().state() != TCP_ESTABLISHED);
+        } catch (ChannelException _) {
+            return true;
+        }
+    }
+
     /** Returns the most input that the kernel currently queues for {@code channel}, or 0 if it is closed. */
     public static int getReceiveBufferBytes(Channel channel) {
         try {
