@@ -43,10 +43,13 @@ It comes from a search for collection fields, of which those that a client contr
 | Replicas, streams, proposals, flush and compaction queues | One replica per 20 KiB of heap |
 | `UnsequencedProducers`, `RackRouter` | Connections times their partitions. Neither is charged |
 | `TransactionTable`'s producers, `Registrations` | Transactional producers times their partitions, for 15 minutes. Each that has written also has a charged row |
+| The histories of `LateCommitFilter` | 4,096 entries each per led offsets partition, plus up to 75 bytes per 192 of `group.memory.bytes`. They are not charged |
+| The markers of a log search, on the controller | 32 per reported replica, only after an accepted loss of metadata. They are not charged |
 | `ExtentMap`, `CommitTimes`, `SharedFiles`, `Quarantine` | The files of the volume |
 
 ## Still without a bound of their own
 
-- Aborted transactions that cross the start of a summary, with many concurrent producers in one partition.
+- Aborted transactions that cross the start of a summary, with many concurrent producers in one partition (`AbortedIndexTest`).
+  Dropping them would make a reader scan several summaries, which changes the meaning of the stored and replicated ones.
 - With TLS, the read buffer that a partial record keeps.
 - One partition's list of producers or transactional IDs, while one task of its shard builds it.

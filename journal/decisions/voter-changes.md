@@ -129,6 +129,8 @@ That holds for any order of replication. With the order of `ReplicationOrder` an
   **An old disk has the same effect without a pending change**, which the model's progress check excludes. With the voters 11, 14 and 15, 14 was killed and 11 returned on a disk from before the addition of 15.
   Its gate required the position of 15, for which Ratis does not vote. With a disk from after the last change, 15 was elected.
 - **The brokers are a fixed set in the model.** If a majority of an earlier set of brokers was unregistered and returns with its disks, it can confirm an old log that rule 3 should have exposed.
+  `StartupGateTest.unregisteredBrokersDoNotConfirmAnOldLog` shows the gate's inputs. They equal those after two voters lose their disks while one broker is down, and a stopped broker cannot learn of its unregistration.
+  Requiring every broker of the old log would block that recovery whenever a broker is lost for good, and would still accept a whole former set. It was not built.
 - **The model assumes that broker witnesses arrive while a quorum still has the entry.** Today's gate has its delay of 3 s for that. Delayed votes and acknowledgments are not modelled, and terms are unique.
 - A change needs every staying voter and half of the brokers. To replace a lost one of three, start an empty controller with its ID, as today.
 - Accepting a loss of metadata can restore an old set. That procedure then needs a setting that replaces the set, which is not designed.

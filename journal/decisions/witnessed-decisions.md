@@ -45,6 +45,14 @@ The tie at exactly half goes to the running cluster: two racks keep their failov
 
 A broker cannot prove after a restart that it never applied its stored version. If an unwitnessed entry is lost, such a broker is still refused, although nothing depends on that entry.
 
+Three repairs were examined by reading, and none was built.
+
+| Option | Obstacle |
+|---|---|
+| The controller accepts a stamp that, by the gate's reports, never took effect | With one more old disk it did take effect. That broker is then the only node that detects the loss, and would instead delete its logs as strays |
+| A flag in the stored value marks the version as not applied | The controller must still verify the last applied stamp, which the value has overwritten |
+| A second stamp in each WAL frame and checkpoint, for the applied version | It should work, with more changes. The witnessed stamp can only rise, so it must be lowered after the rejoin, or the broker would witness a number of the new branch that it never stored. A running broker must also discard the entries that it has received, and `spec/quorum.pml` needs both stamps |
+
 ## Uncommitted entries at the gate
 
 The first model had one history and no terms, so it could not have a deposed leader. The gate takes the log with the highest position, which can end in entries that a later term discarded. Two fault tests on real processes lost 100 acknowledged records each with one old disk. With terms, the model shows both, and a third case that no test had found.

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StartupGateTest {
     private static final MemberStatus EMPTY =
@@ -228,6 +229,20 @@ class StartupGateTest {
     @Test
     void brokersOfUncommittedRegistrationsDoNotReplaceEarlierOnes() {
         assertGateWaitsForBroker3(createStatusWithTail(List.of(1, 2, 3, 4, 5), List.of(List.of(1, 2, 3))), 1, 4, 5);
+    }
+
+    /**
+     * Brokers 1 and 2 stopped at version 17 and were unregistered. Both peers were then removed from the voters and
+     * wiped, and the local member has an old disk. The current voters and brokers do not respond.
+     */
+    @Test
+    @ExpectedToFail(value = "unregistered-brokers-confirm-an-old-log", withExceptions = AssertionError.class)
+    void unregisteredBrokersDoNotConfirmAnOldLog() {
+        addStartingBroker(1, 17);
+        addStartingBroker(2, 17);
+
+        assertThat(pollFor(LONG_WAIT_MS, createStatusWithBrokers(17, List.of(1, 2, 3)), EMPTY, EMPTY))
+                .isNull();
     }
 
     @Test
