@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** A cgroup v1 group for one node. It is a child of this process's own group, whose limits therefore still apply. */
-record ControlGroup(Path directory) {
+public record ControlGroup(Path directory) {
     /** Returns this process's group, if the controller is mounted as cgroup v1 and is writable. */
     static Optional<Path> findOwnGroup(String controller) {
         return LocalFiles.readText(Path.of("/proc/self/cgroup"))
@@ -29,8 +29,15 @@ record ControlGroup(Path directory) {
                         ControlGroup::deleteGroup));
     }
 
+    /** Returns a group whose processes the kernel kills above {@code limitBytes}, which includes their page cache. */
+    public static Optional<ControlGroup> createMemoryGroup(String name, long limitBytes, Cleanup cleanup) {
+        Optional<ControlGroup> group = createGroup("memory", name, cleanup);
+        group.ifPresent(created -> created.writeSetting("memory.limit_in_bytes", Long.toString(limitBytes)));
+        return group;
+    }
+
     /** Returns a command prefix that joins the group and then execs its arguments. */
-    List<String> getCommandPrefix() {
+    public List<String> getCommandPrefix() {
         return List.of(
                 "sh",
                 "-c",

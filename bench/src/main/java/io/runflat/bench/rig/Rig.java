@@ -142,10 +142,8 @@ public final class Rig {
                         clusterOptions.addCommandPrefix(node.id(), group.getCommandPrefix());
                     });
             if (node.isBroker()) {
-                ControlGroup.createGroup("memory", groupName, cleanup).ifPresent(group -> {
-                    group.writeSetting("memory.limit_in_bytes", Long.toString(options.brokerMemoryBytes));
-                    clusterOptions.addCommandPrefix(node.id(), group.getCommandPrefix());
-                });
+                ControlGroup.createMemoryGroup(groupName, options.brokerMemoryBytes, cleanup)
+                        .ifPresent(group -> clusterOptions.addCommandPrefix(node.id(), group.getCommandPrefix()));
             }
         }
     }

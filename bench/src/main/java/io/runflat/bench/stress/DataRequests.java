@@ -11,6 +11,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 /** Requests for some partitions of one topic. */
 record DataRequests(String topic, List<Integer> partitions) {
     static final int FETCH_VERSION = 11;
+    static final int PRODUCE_VERSION = 9;
 
     /** Returns the requests for the partitions that each broker leads. */
     static IntFunction<DataRequests> groupByLeader(StressContext context, String topic) {
@@ -19,6 +20,10 @@ record DataRequests(String topic, List<Integer> partitions) {
     }
 
     byte[] encodeProduce(MemoryRecords batch) {
+        return RawConnection.encodeRequest(createProduce(batch), PRODUCE_VERSION);
+    }
+
+    ProduceRequestData createProduce(MemoryRecords batch) {
         ProduceRequestData request =
                 new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
         request.topicData()
@@ -29,7 +34,7 @@ record DataRequests(String topic, List<Integer> partitions) {
                                         .setIndex(index)
                                         .setRecords(batch))
                                 .toList()));
-        return RawConnection.encodeRequest(request, 9);
+        return request;
     }
 
     byte[] encodeListOffsets(long timestampMs) {

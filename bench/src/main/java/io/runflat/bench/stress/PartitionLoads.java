@@ -1,24 +1,24 @@
 package io.runflat.bench.stress;
 
-import io.runflat.local.CommandException;
 import io.runflat.local.Waits;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
@@ -83,11 +83,22 @@ final class PartitionLoads {
         context.addAdminLoop(() -> {
             String name = "stress-created-" + roundCount.incrementAndGet();
             Waits.sleepFor(Duration.ofSeconds(1));
-            context.createTopicOnce(new NewTopic(name, context.scaleCount(PARTITION_COUNT), (short) 3));
+            tryCreateTopic(context, new NewTopic(name, context.scaleCount(PARTITION_COUNT), (short) 3));
             context.waitUntilStopped(Duration.ofSeconds(5));
-            StressContext.waitForResult(
-                    context.getAdmin().deleteTopics(List.of(name)).all());
+            StressContext.waitForSuccess(
+                    context.getAdmin().deleteTopics(List.of(name)).all(),
+                    List.of(UnknownTopicOrPartitionException.class));
         });
+    }
+
+    /** The cluster may be full, a broker may be restarting, and a retry may find the topic of its first attempt. */
+    private static boolean tryCreateTopic(StressContext context, NewTopic topic) {
+        return StressContext.waitForSuccess(
+                context.getAdmin().createTopics(List.of(topic)).all(),
+                List.of(
+                        PolicyViolationException.class,
+                        InvalidReplicationFactorException.class,
+                        TopicExistsException.class));
     }
 
     /** The topics shrink until not even one partition is accepted. */
@@ -96,15 +107,8 @@ final class PartitionLoads {
         context.addAdminLoop(() -> {
             for (int partitionCount = 190_000; partitionCount > 0; partitionCount /= 2) {
                 NewTopic topic = new NewTopic("stress-limit-" + partitionCount, partitionCount, (short) 3);
-                try {
-                    StressContext.waitForResult(
-                            context.getAdmin().createTopics(List.of(topic)).all());
+                if (tryCreateTopic(context, topic)) {
                     names.add(topic.name());
-                } catch (CommandException e) {
-                    if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
-                            .noneMatch(PolicyViolationException.class::isInstance)) {
-                        throw e;
-                    }
                 }
             }
             context.waitUntilStopped(Duration.ofDays(1));

@@ -1,5 +1,7 @@
 package io.runflat.bench.stress;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.runflat.local.cluster.Node;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -50,6 +52,19 @@ final class RawConnection implements AutoCloseable {
                 .array();
     }
 
+    /** {@code frame} has an empty client ID. */
+    static byte[] replaceClientId(byte[] frame, String clientId) {
+        byte[] name = clientId.getBytes(UTF_8);
+        int nameIndex = 2 * Integer.BYTES + 3 * Short.BYTES;
+        return ByteBuffer.allocate(frame.length + name.length)
+                .put(frame, 0, nameIndex)
+                .put(name)
+                .put(frame, nameIndex, frame.length - nameIndex)
+                .putInt(0, frame.length + name.length - Integer.BYTES)
+                .putShort(nameIndex - Short.BYTES, (short) name.length)
+                .array();
+    }
+
     int getBrokerId() {
         return broker.id();
     }
@@ -63,7 +78,11 @@ final class RawConnection implements AutoCloseable {
     }
 
     void sendFrames(byte[] frames) throws IOException {
-        socket.getOutputStream().write(frames);
+        sendBytes(frames, 0, frames.length);
+    }
+
+    void sendBytes(byte[] bytes, int index, int length) throws IOException {
+        socket.getOutputStream().write(bytes, index, length);
     }
 
     /** Returns the first bytes after the correlation ID. */

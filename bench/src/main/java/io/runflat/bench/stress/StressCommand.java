@@ -7,7 +7,9 @@ import io.runflat.workload.report.Verdict;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,9 +21,10 @@ import picocli.CommandLine.Parameters;
         sortOptions = false,
         description =
                 "Apply each load to a new temporary cluster beside a small checked client, and print that client's"
-                        + " latency. The exit code is 3 if a record is wrong, a node exits or a handler fails.")
+                        + " latency. The exit code is 3 if a record is wrong, a write fails, a node exits or exceeds its memory,"
+                        + " or a handler fails.")
 public final class StressCommand extends ConsoleCommand {
-    private static final String ROW_FORMAT = "%-20s %8s %8s %8s %12s %8s %9s  %s%n";
+    private static final String ROW_FORMAT = "%-32s %8s %8s %8s %12s %8s %9s %8s  %s%n";
 
     @Parameters(paramLabel = "LOAD", description = "The loads (default: all). A+B applies both at once.")
     List<String> loadNames = new ArrayList<>();
@@ -45,14 +48,31 @@ public final class StressCommand extends ConsoleCommand {
                 "jdk.virtualThreadScheduler.parallelism",
                 String.valueOf(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2)));
         List<String> names = loadNames.isEmpty()
-                ? Arrays.stream(StressLoad.values()).map(StressLoad::getName).toList()
+                ? Arrays.stream(StressLoad.values())
+                        .filter(load -> options.pairCount == 0 || load.isCombinable())
+                        .map(StressLoad::getName)
+                        .toList()
                 : loadNames;
+        Units.checkRange("--pairs", options.pairCount, 0, names.size() * (names.size() - 1) / 2);
+        if (options.pairCount > 0) {
+            names = selectPairs(names);
+        }
         List<List<StressLoad>> runs = names.stream()
                 .map(name -> Arrays.stream(name.split("\\+", -1))
                         .map(StressLoad::parseName)
                         .toList())
                 .toList();
-        out.printf(ROW_FORMAT, "Load", "p50 ms", "p99 ms", "max ms", "Responses", "Closed", "Degraded", "Result");
+        out.printf(
+                ROW_FORMAT,
+                "Load",
+                "p50 ms",
+                "p99 ms",
+                "max ms",
+                "Responses",
+                "Closed",
+                "Degraded",
+                "Peak MiB",
+                "Result");
         boolean hasPassed = true;
         for (int index = 0; index < runs.size(); index++) {
             StressRun.Result result = new StressRun(options, runs.get(index), out).runLoads();
@@ -66,9 +86,21 @@ public final class StressCommand extends ConsoleCommand {
                     result.responseCount(),
                     result.closedCount(),
                     result.degradedCount(),
+                    result.peakMemoryBytes() / Units.MIB,
                     result.failures().isEmpty() ? "passed" : "FAILED: " + String.join("; ", result.failures()));
             hasPassed &= result.failures().isEmpty();
         }
         return hasPassed ? 0 : Verdict.VIOLATION_EXIT_CODE;
+    }
+
+    private List<String> selectPairs(List<String> names) {
+        List<String> pairs = new ArrayList<>();
+        for (int index = 0; index < names.size(); index++) {
+            for (String other : names.subList(index + 1, names.size())) {
+                pairs.add(names.get(index) + "+" + other);
+            }
+        }
+        Collections.shuffle(pairs, new SplittableRandom(options.seed));
+        return pairs.subList(0, options.pairCount);
     }
 }

@@ -1,5 +1,6 @@
 package io.runflat.bench.stress;
 
+import io.runflat.local.CommandException;
 import io.runflat.local.Tasks;
 import io.runflat.local.Waits;
 import io.runflat.local.cluster.LocalCluster;
@@ -19,14 +20,20 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.config.ConfigResource;
 
 /** What a load uses to prepare a cluster and to register the clients that run during the measurement. */
 final class StressContext implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    /** The broker on which the loads concentrate that exhaust a limit of one broker. */
+    static final int TARGET_BROKER_ID = 1;
 
     private static final Duration RECONNECT_DELAY = Duration.ofSeconds(1);
 
@@ -71,6 +78,59 @@ final class StressContext implements AutoCloseable {
 
     static <T> T waitForResult(Future<T> future) {
         return Tasks.waitForResult(future, TIMEOUT, "A request of the load");
+    }
+
+    /** Returns false if {@code future} fails with one of {@code expectedErrors}. */
+    static boolean waitForSuccess(Future<?> future, List<Class<? extends Exception>> expectedErrors) {
+        try {
+            waitForResult(future);
+            return true;
+        } catch (CommandException e) {
+            if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+                    .noneMatch(cause -> expectedErrors.contains(cause.getClass()))) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    /** Waits as long as a stock client does before a retry. */
+    static void pauseClient() {
+        Waits.sleepFor(Duration.ofMillis(100));
+    }
+
+    static Map<Integer, List<Integer>> assignPartitions(int brokerId, int partitionCount) {
+        return IntStream.range(0, partitionCount)
+                .boxed()
+                .collect(Collectors.toMap(index -> index, _ -> List.of(brokerId)));
+    }
+
+    void createTargetTopic(String name, int partitionCount, Map<String, String> settings) {
+        createTopicOnce(new NewTopic(name, assignPartitions(TARGET_BROKER_ID, partitionCount)).configs(settings));
+    }
+
+    /** Returns at most {@link Integer#MAX_VALUE}. */
+    int readTargetSetting(String name) {
+        ConfigResource broker = new ConfigResource(ConfigResource.Type.BROKER, Integer.toString(TARGET_BROKER_ID));
+        String value = Objects.requireNonNull(
+                        waitForResult(admin.describeConfigs(List.of(broker)).all())
+                                .get(broker))
+                .get(name)
+                .value();
+        return Math.clamp(Long.parseLong(value), 0, Integer.MAX_VALUE);
+    }
+
+    void sendToTarget(byte[] request) {
+        try (RawConnection connection = new RawConnection(cluster.getNode(TARGET_BROKER_ID), new LongAdder())) {
+            connection.connectSocket();
+            connection.exchangeFrames(request);
+        } catch (IOException e) {
+            throw new CommandException("Cannot send a request to broker " + TARGET_BROKER_ID, e);
+        }
+    }
+
+    void addTargetConnections(int count, Conversation conversation) {
+        addConnections(List.of(TARGET_BROKER_ID), count, conversation);
     }
 
     /** Returns false if a load of this run has already created the topic. */

@@ -39,6 +39,25 @@ final class StressOptions {
     long brokerMemoryBytes = 2 * Units.GIB;
 
     @Option(
+            names = "--enforce-memory",
+            description = "Put each broker into a cgroup of that size. Needs cgroup v1, root, and --dir on a disk.")
+    boolean enforcesMemory;
+
+    @Option(
+            names = "--restart",
+            description = "Restart the brokers in turn after a third of the duration, and the controller at its end.")
+    boolean restartsNodes;
+
+    @Option(
+            names = "--pairs",
+            paramLabel = "N",
+            description = "Run N random pairs of the loads, without repeating one, instead of each load alone.")
+    int pairCount;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Selects the pairs (default: ${DEFAULT-VALUE}).")
+    long seed = 1;
+
+    @Option(
             names = "--cpus",
             paramLabel = "LIST",
             description = "The cores that all nodes share, such as 0-3. Run this command on others.")

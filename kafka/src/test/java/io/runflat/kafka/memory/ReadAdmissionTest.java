@@ -99,7 +99,10 @@ final class ReadAdmissionTest {
             this.frameBytes = frameBytes;
             this.unreadBytes = isBuffered ? frameBytes : 0;
             this.admission = new ReadAdmission(
-                    memory, new HeldBatchMemory(UnpooledByteBufAllocator.DEFAULT, memory), byteCount -> unreadBytes >= byteCount, () -> {});
+                    memory,
+                    new HeldBatchMemory(UnpooledByteBufAllocator.DEFAULT, memory),
+                    byteCount -> unreadBytes >= byteCount,
+                    () -> {});
         }
 
         boolean tryAdmitRead() {

@@ -24,7 +24,8 @@ final class AbortedIndexTest {
     private static int countRemainingEntries(int producerCount) {
         AbortedIndex index = new AbortedIndex();
         for (long number = 0; number < ABORT_COUNT; number++) {
-            index.addEntry(new AbortedTransaction(number % producerCount, 2 * number + 1, 2 * (number + producerCount)));
+            index.addEntry(
+                    new AbortedTransaction(number % producerCount, 2 * number + 1, 2 * (number + producerCount)));
         }
         while (index.countUnsummarizedEntries() > 0) {
             index.summarizeEntries(Integer.MAX_VALUE, SUMMARY_ENTRY_COUNT, _ -> true);
