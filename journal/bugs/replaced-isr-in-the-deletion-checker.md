@@ -13,4 +13,6 @@ On `d2bbb977` the seed passes, without a change to the checker.
 Every deletion above offset 27 timed out or was refused, and the store has no part. This is the [protocol limit](../../docs/concepts/guarantees.md#protocol-limits) of a replaced ISR.
 Its row said "a whole ISR", but with quorum commit the leader and one follower suffice.
 
+Seed 3154 failed on `58cb6212` [for the same reason](../decisions/tiered-replicas.md#what-the-simulator-found). Seeds 3130 to 3189 pass since the schedules have changed.
+
 `DeletionChecker.checkNoDeletedRecordIsServed` still reports it, so other seeds can fail in this way. An exemption must keep failing for a deletion that was acknowledged.

@@ -64,9 +64,21 @@ Without a controller the fetch still waits, but then nothing new expires.
   It returned its placeholder -1001 without an error for 31 ListOffsets calls during the faults. The first run counted those as falls; their cause was not traced.
 - The median deletion took 545 ms, since a request on an idle connection waits 500 ms for a close.
 
+## Fixes that were designed and not built
+
+All were judged by reading.
+
+| Limit | Design | Obstacle |
+|---|---|---|
+| A forced winner serves expired records | Store a log start in the metadata while any replica is out of the ISR | Expiry would need a controller during each outage of a broker, and an old disk would still have missed it |
+| | A follower whose start is above the divergence continues from an empty log at the divergence, and reports that | It would lack the leader's open transactions and producers there. It helps only once that follower returns |
+| A forced election has no fork | The deleting leader sends the boundary at the last forced election | It fixes only the last election of 0.3.0. After a loss of metadata nobody knows which epochs were forced |
+| | It sends every epoch boundary as a fork | A forced winner may have an uncommitted epoch that the other logs lack. Its false fork would hide their records from a deletion and from a restore |
+| | Each prefix stores the deleting log's own epoch ends | Exact, and the one to build. It changes the partition record and the catalog |
+
 ## Limits
 
 - A forced winner serves expired records until its retention check or a peer's return. A follower whose start is above the divergence resets its log without reporting it.
 - A forced election of release 0.3.0, or one in lost metadata, has no fork. A later deletion covers the records that it discarded, if another election restores them.
-- A follower of the offsets topic may quarantine the last good copy of a range that is corrupt on the winner. It cannot copy past such a range until that is repaired or lost.
+- A follower of the offsets topic cannot copy past a range that is corrupt on the winner until that is repaired or lost.
 - The simulator's scenario has no retention, no groups and no wiped disks.

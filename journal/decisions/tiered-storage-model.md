@@ -103,6 +103,9 @@ A replica rolls back after a forced election, the leader collects the discarded 
 If a second forced election chooses it, they must become a [lost range](../../docs/operations/corruption.md#lost-ranges), and must not raise the log start.
 The Copy assertion exempts the records that only the old disk has, and `NO_OLD_DISK_EXEMPTION` shows the sequence. Likewise, a quarantined log's head is readable only until the log start passes its objects.
 
+Since [the import](upload-import.md), an election discards uploads only if the store was not listed, or if an operator chooses a discarded log. So this sequence now needs such a choice.
+Never collecting a discarded history would close it. That was rejected: deleted and expired records would stay in the bucket until the topic is deleted, which breaks the Garbage assertion.
+
 ## Not modelled
 
 | Subject | What the implementation needs, by reading |

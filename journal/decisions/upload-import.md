@@ -37,6 +37,8 @@ Seeds 1 to 100 of the tiered `FORCED_ELECTIONS` pass.
 ## Limits
 
 - The import keeps 8 chunks in flight. Its rate was not measured.
+- A forced winner whose log ends in an absent range waits for the store even with `--broker`, because a crash during an import leaves the same state.
+- `cluster status` shows an importing winner as the leader. Only its log says that it is reading.
 - An election that ends a log search imports nothing, since the lost metadata had the forks.
 - If the listed objects vanish before the import, the winner leads without them, and its fork is too high.
 - A forced election of an empty offsets partition still replaces its catalog of groups.

@@ -11,6 +11,7 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.storage.EpochMarker;
+import io.runflat.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Broker 3 wins a forced election, and has missed a deletion that broker 2 has applied. */
@@ -281,6 +284,28 @@ class DiscardedLogStartTest {
 
         assertThat(third.getLog().getStartOffset()).isZero();
         assertThat(second.readRange(intactOffset, 1_500)).isEqualTo(listValues(intactOffset, 1_500));
+    }
+
+    /** The winner does not know of its damage, which may start below the follower's log. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 53})
+    void followerOfTheOffsetsTopicKeepsItsLogUntilTheWinnerHasAGoodCopy(int trimOffset) throws IOException {
+        useOffsetsTopic();
+        commitRange(0, 1_500);
+        stopThird();
+        raiseLogStart(trimOffset);
+        first.crash();
+        RepairTest.corruptSegment(third, 10_000);
+        third.storageConfig = third.storageConfig.withScrub(StorageConfig.Scrub.DISABLED);
+        third.start();
+        electThird();
+        cluster.scheduler.runForMs(10_000);
+
+        assertThat(third.readRange(trimOffset, 1_000)).isEqualTo(listValues(trimOffset, 1_000));
+        first.start();
+        cluster.publishImage();
+        admitSecond();
+        assertThat(second.readRange(trimOffset, 1_500)).isEqualTo(listValues(trimOffset, 1_500));
     }
 
     @Test

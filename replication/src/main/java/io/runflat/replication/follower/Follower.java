@@ -60,6 +60,9 @@ public final class Follower implements LogComparison.Listener {
     /** Below this offset, the records match the leader's even if their markers have no ID. */
     private long comparedOffset;
 
+    /** Below this offset, this log has no batch that the leader needs for a repair. */
+    private long verifiedOffset;
+
     /** From the last outline, which precedes every rollback. */
     private List<TransactionSpan> leaderTransactions = List.of();
 
@@ -247,12 +250,34 @@ public final class Follower implements LogComparison.Listener {
         } else if (!replica.hasMissedForcedElection()) {
             discardEpochsOfLostHistory(leaderLog);
         } else if (HigherStartPolicy.shouldReplaceLog(replica, leaderLog)) {
-            CodeProbes.recordHit("replication.log_with_higher_start_replaced");
-            unsubscribe();
-            quarantineRecords(null);
+            replaceLogWithHigherStart();
         } else {
             compareRecordsWithoutMarkerIds(leaderLog);
         }
+    }
+
+    /** This log may have the last good copy of a range that is corrupt on the leader, which a read makes it repair. */
+    private void replaceLogWithHigherStart() {
+        OffsetRange unverified = new OffsetRange(Math.max(verifiedOffset, log.getStartOffset()), log.getEndOffset());
+        if (unverified.startOffset() >= unverified.endOffset()) {
+            CodeProbes.recordHit("replication.log_with_higher_start_replaced");
+            unsubscribe();
+            quarantineRecords(null);
+            return;
+        }
+        startComparison(unverified, LogComparison.GapPolicy.STOP, new LogComparison.Listener() {
+            @Override
+            public void onMatch(long offset) {
+                comparison = null;
+                verifiedOffset = offset;
+                subscribeLater();
+            }
+
+            @Override
+            public void onMismatch(long offset) {
+                onMatch(unverified.endOffset());
+            }
+        });
     }
 
     /** Without IDs, equal markers may be those of two leaders, to which two metadata histories assigned one epoch. */
@@ -262,14 +287,18 @@ public final class Follower implements LogComparison.Listener {
         if (commonEnd == null || Math.max(startOffset, log.getStartOffset()) >= commonEnd.offset()) {
             return;
         }
+        startComparison(new OffsetRange(startOffset, commonEnd.offset()), LogComparison.GapPolicy.SKIP, this);
+    }
+
+    private void startComparison(
+            OffsetRange range, LogComparison.GapPolicy gapPolicy, LogComparison.Listener listener) {
         unsubscribe();
         BrokerInfo leader = shard.findBroker(replica.getInfo().leader());
         if (leader == null) {
             subscribeLater();
             return;
         }
-        OffsetRange range = new OffsetRange(startOffset, commonEnd.offset());
-        comparison = new LogComparison(replica, leader, receivers.getTransport(), range, this);
+        comparison = new LogComparison(replica, leader, receivers.getTransport(), range, gapPolicy, listener);
         comparison.startComparison();
     }
 

@@ -19,7 +19,7 @@ import io.runflat.transport.Transport;
 
 /**
  * Compares a range of the local log with the leader's, batch by batch, as background work. It skips the offsets that
- * either log lacks. Owned by the shard's event loop.
+ * this log lacks. Owned by the shard's event loop.
  */
 public final class LogComparison {
     /** Receives one call, unless the comparison is closed first. */
@@ -27,11 +27,21 @@ public final class LogComparison {
         /** The batch at {@code offset} is the first that differs. */
         void onMismatch(long offset);
 
-        /** The logs match below {@code offset}, which precedes the end of the range if a read has failed. */
+        /**
+         * The logs match below {@code offset}, which precedes the end of the range if a read has failed or has met a
+         * gap.
+         */
         void onMatch(long offset);
     }
 
+    /** What a comparison does at offsets that only the leader lacks. */
+    public enum GapPolicy {
+        SKIP,
+        STOP
+    }
+
     private final ReplicaState replica;
+    private final GapPolicy gapPolicy;
     private final PartitionLog log;
     private final RpcClient<RangeRequest, RangeResponse> client;
     private final OffsetRange range;
@@ -39,7 +49,13 @@ public final class LogComparison {
     private boolean closed;
 
     public LogComparison(
-            ReplicaState replica, BrokerInfo leader, Transport transport, OffsetRange range, Listener listener) {
+            ReplicaState replica,
+            BrokerInfo leader,
+            Transport transport,
+            OffsetRange range,
+            GapPolicy gapPolicy,
+            Listener listener) {
+        this.gapPolicy = gapPolicy;
         this.replica = replica;
         this.log = replica.getLog();
         this.client = RangePeers.connectToPeer(replica, leader, transport);
@@ -108,6 +124,7 @@ public final class LogComparison {
             compareFrom(response.startOffset());
         } else {
             switch (response.data()) {
+                case RangeData.Missing _ when gapPolicy == GapPolicy.STOP -> reportMatch(offset);
                 case RangeData.Missing missing -> compareFrom(missing.endOffset());
                 case RangeData.Remote remote -> compareFrom(remote.endOffset());
                 case RangeData.Unavailable _ -> reportMatch(offset);

@@ -219,6 +219,10 @@ final class RangeFetch {
             remainingPeers.add(remainingPeers.remove());
             return;
         }
+        if (response.startOffset() > Math.max(nextOffset, log.getStartOffset())) {
+            // This log cannot adopt that start. Unless another peer has the offsets, the next fetch continues there.
+            missingEndOffset = Math.min(missingEndOffset, response.startOffset());
+        }
         switch (response.data()) {
             case RangeData.Records records
             when matchesLog(records, response.leaderEpoch()) ->
