@@ -44,7 +44,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Java and librdkafka members share a group with {@code group.protocol=consumer}, and append their events to one file.
@@ -62,6 +62,7 @@ class ConsumerProtocolIT {
 
     private JavaClients clients;
     private int producedCount;
+    private boolean producesDuringRebalances = true;
 
     @Test
     @SuppressWarnings("try")
@@ -108,16 +109,18 @@ class ConsumerProtocolIT {
         }
     }
 
+    /** Automatic commits suffice for a cooperative member only if it reads nothing during a rebalance. */
     @ParameterizedTest
-    @ValueSource(classes = {RangeAssignor.class, CooperativeStickyAssignor.class})
+    @CsvSource({"false, true", "true, true", "true, false"})
     @SuppressWarnings("try")
-    void runningGroupChangesItsProtocolInBothDirections(Class<?> assignor) throws Exception {
+    void runningGroupChangesItsProtocolInBothDirections(boolean isCooperative, boolean producesDuringRebalances) throws Exception {
+        this.producesDuringRebalances = producesDuringRebalances;
         Files.createFile(getEventFile());
         Map<String, Object> classicSettings = Map.of(
                 "group.protocol",
                 "classic",
                 "partition.assignment.strategy",
-                List.of(assignor),
+                List.of(isCooperative ? CooperativeStickyAssignor.class : RangeAssignor.class),
                 "heartbeat.interval.ms",
                 300);
         try (LocalCluster cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 1, 1));
@@ -203,9 +206,12 @@ class ConsumerProtocolIT {
 
     /** Produces records, and waits until all are read and each member has its share of the partitions. */
     private void runRound(int memberCount, long partitionCount) throws Exception {
+        List<Long> expectedCounts = Collections.nCopies(memberCount, partitionCount);
+        if (!producesDuringRebalances) {
+            Waits.waitUntil(JavaClients.TIMEOUT, () -> countPartitions(checkHistory()).equals(expectedCounts));
+        }
         clients.produceValues(TOPIC, JavaClients.createValues(ROUND_RECORD_COUNT), Map.of());
         producedCount += ROUND_RECORD_COUNT;
-        List<Long> expectedCounts = Collections.nCopies(memberCount, partitionCount);
         Waits.waitUntil(JavaClients.TIMEOUT, () -> {
             History history = checkHistory();
             return history.readRecords().size() == producedCount
@@ -291,7 +297,7 @@ class ConsumerProtocolIT {
         private void consumeRecords(Map<String, Object> settings, String pattern) {
             try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
                 // A cooperative member reads during its join, after its automatic commit, and revokes without another.
-                if (List.of(CooperativeStickyAssignor.class).equals(settings.get("partition.assignment.strategy"))) {
+                if (producesDuringRebalances && List.of(CooperativeStickyAssignor.class).equals(settings.get("partition.assignment.strategy"))) {
                     revocationCommit = consumer::commitSync;
                 }
                 if (pattern == null) {

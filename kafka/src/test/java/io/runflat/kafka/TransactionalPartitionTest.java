@@ -1,5 +1,7 @@
 package io.runflat.kafka;
 
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import static io.runflat.kafka.TestBatches.createBatch;
 import static io.runflat.kafka.TestRequests.createFetch;
 import static io.runflat.kafka.TestRequests.createPosition;
@@ -53,6 +55,21 @@ class TransactionalPartitionTest extends ProduceFixture {
         partition.appendError = PartitionError.TRANSACTION_ABORTABLE;
 
         assertThat(produceInTransaction(FIRST_ID, version)).isEqualTo(expectedError);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"librdkafka, UNKNOWN_PRODUCER_ID", "apache-kafka-java, OUT_OF_ORDER_SEQUENCE_NUMBER"})
+    void sequenceErrorHasACodeAfterWhichTheClientAborts(String softwareName, Errors expectedError) {
+        client.callApi(
+                new ApiVersionsRequestData().setClientSoftwareName(softwareName).setClientSoftwareVersion("2"),
+                3,
+                ApiVersionsResponseData.class);
+        partition.appendError = PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER;
+
+        assertThat(produceInTransaction(FIRST_ID, 10)).isEqualTo(expectedError);
+        assertThat(produceBatch(TestBatches.createBatch(1)))
+                .as("without a transaction")
+                .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
     }
 
     @Test
