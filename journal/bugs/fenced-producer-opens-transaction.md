@@ -2,10 +2,12 @@
 
 A tester (a model) delayed a coordinator's packets. The previous producer's next batch was appended after its successor's initialization, and held back `read_committed` consumers until it was aborted as an orphan.
 
-**Cause.** The coordinator granted the batch from its committed state, while the initialization was being written. The registration followed that entry and was ignored, so the partition never got the new epoch.
+**Cause.** The coordinator granted the batch from memory, so that the batch and its registration could commit in parallel. If that registration was ignored or lost, the partition never got the new epoch.
 
-**Fix.** `Grants` orders the two. Once a write that ends a transaction has started, even one that has timed out, there is no further grant for that number. Before such a write, the coordinator registers every partition that has a grant. The decision then reaches that partition before the initialization returns. This covers timeouts, aborts and pending offsets too.
+**Fix.** There are no grants. A batch, and the offsets of a TxnOffsetCommit, are written once the registration has committed, so every coordinator sends that partition the decision before the initialization returns.
+A first fix registered each grant before the entry that ends its transaction. A coordinator that failed still took its grants with it. [The decision](../decisions/transaction-grants.md) has the other options.
 
-**Tests.** `TransactionCoordinatorTest.initializationInProgressPreventsGrants` and `initializationFencesThePartitionOfAnUnregisteredGrant`, and the check `transactions-fencing`.
+**Tests.** `TransactionCoordinatorTest.initializationFencesEveryPartitionThatMayAppend`, `initializationInProgressPreventsGrants`, `ParticipantTest.batchIsAppendedOnlyAfterItsRegistrationHasCommitted`, and the check `transactions-fencing`.
 
-**A case remains.** A coordinator that fails between a grant and its registration takes the grant with it. The batch is never acknowledged, and is aborted. Only waiting for the registration's commit would prevent its append, which adds a commit to the latency of every transaction.
+**Cost.** One more commit before a transaction's first batch for a partition, with KIP-890. Back-to-back transactions took 19% longer with one producer, and 11% with 16.
+During an upgrade, the case remains while both the coordinator and the partition's leader run 0.4.0.

@@ -14,7 +14,7 @@ Testers (models) found these in earlier rounds, and they were documented as prot
 
 **Fix.** The row [moves to the disk](../decisions/evicted-producers.md). The simulator's exemptions for expired producers are gone.
 
-**What remains.** The first symptom is still possible where the state is really lost: in a recreated topic, after a forced election, and for an ID from another cluster.
+**What remains.** The first symptom is still possible where the state is really lost: for a producer [from before](later-producer-loses-its-first-batch.md) a topic's recreation or a forced election, and for an ID from another cluster.
 All of them remain for the IDs that a release before 0.5.0 has expired, and for those of a file that is damaged or beyond the limit.
 
 **Cost.** Storage format 5. A returning producer needs one disk read, and a snapshot is larger by 43 to 155 bytes per evicted row.

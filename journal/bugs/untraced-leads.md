@@ -4,8 +4,7 @@ Developers and testers, who are models, saw or suspected these. None has a confi
 
 | Area | Lead |
 |---|---|
-| Transactions | librdkafka often gets an abortable "skipped sequence numbers" error under faults, once after a stall of 40 s |
-| | An aborted transaction of 20 MB delayed its partition for 14 s behind another partition's backlog, against 6.7 s when committed |
+| Transactions | An aborted transaction of 20 MB delayed its partition for 14 s behind another partition's backlog, against 6.7 s when committed |
 | | Untested on real processes: forced elections, corruption, power loss, the expiry of transactional IDs, Sarama. Simulated clients reuse no sequence |
 | Tiered storage | Tiered `FORCED_ELECTIONS` seed 3154 failed on `58cb6212`, apparently like [seed 30](replaced-isr-in-the-deletion-checker.md) |
 | | Untested on real processes: power loss, an accepted loss of metadata, lost ranges during an upload, summaries of aborts over evicted records, a broker without store settings |
@@ -31,6 +30,4 @@ Developers and testers, who are models, saw or suspected these. None has a confi
 All testers were models. Each of these was seen without a case that repeats it.
 
 - A broker reported and repaired three corrupt ranges during a sort, after power losses but without injected corruption. Six further runs did not repeat it. Suspects are `CopyFileWriter`, `SegmentScanner`'s `keptBytes` and the harness.
-- `ConsumerProtocolIT` had 49 duplicates once, and its cooperative members now commit at a revocation. That explanation was not reproduced, so the broker is not cleared.
-- A librdkafka transactional producer got a fatal `OUT_OF_ORDER_SEQUENCE_NUMBER` once, with an ID expiry of 1 s.
 - By reading: the release of a quarantine does not notice the later loss of a verified peer, and a pass may rewrite a segment that exceeds the free space of a directory that is not yet full.

@@ -70,5 +70,4 @@ The committed fault mix rarely reaches the exemption, so CI's seeds do not cover
 
 ## Not built
 
-After a forced election, any unknown producer may still start at any sequence. Recording the next producer ID with the election would exempt later producers, but needs a field in every partition's metadata.
 Pages are not scrubbed, and a lost one is not fetched from a peer. `DescribeProducers` omits evicted producers.

@@ -42,6 +42,34 @@ It stands for batches that a broken connection or a crash lost before any announ
 
 Only the first was built. The others fail by argument.
 
+A later review corrected the second history, and removed [a SASL re-authentication](../bugs/reauthentication-reorders-in-handover.md) from the limit. Broker A has handed over to B, which stores y. Over 100 ms later, x reaches A on a connection that was open before.
+
+| | History 1 | History 2 |
+|---|---|---|
+| Sender | One client sent x and then y, and x was delayed | Another client sends x now, and has not learned of B |
+| Needs | x must not be acknowledged | x must be forwarded. After a rejection, librdkafka can send its next batches to B before the retry |
+
+Both clients can share an address and a client ID. A broker that rejects in both keeps the order only of producers with `retries=0`.
+
+## Outdated metadata: narrowed
+
+The limit was "a client goes back to an earlier leader", at any time. A leads again after B. x reaches A, and y reaches B at most 100 ms later.
+
+| | History 1 | History 2 |
+|---|---|---|
+| Sender | It sent y to B, learned of A, and sent x. y took longer | It sent x to A, adopted B from an outdated Metadata response, and sent y |
+| Needs | y before x, which a handover promises | x before y |
+
+A Produce request has no leader epoch, so the requests and their times are equal. Release 0.4.0 held x for the same flush, by its design, and did not list the case.
+After more than 100 ms, history 1 is outside the promise, and storing y first is [a known issue](../bugs/outdated-metadata-passes-a-held-batch.md).
+
+## Brokers of earlier releases
+
+The upgrade's exception had been widened to 0.4.0 without a failing case. `HandoverBarrierTest.brokersOfProtocolVersion4KeepTheOrder` covers a handover at that protocol version, and a tester's rolling upgrade with three libraries had no reordering or duplicate. Only the promise about faults is new, and needs 0.5.0.
+
+The exception for 0.3.0 is that of release 0.4.0, and stays. A former leader of 0.3.0 fails an appended batch with `NOT_LEADER_OR_FOLLOWER`, which librdkafka retries even with `retries=0`, and no later release can change that.
+The other direction would need that release's forwarding again, whose identical batches got the wrong offset. It would serve only one half of an upgrade that skips a release, so it was not built.
+
 ## librdkafka at a handover: narrowed
 
 The argument was that librdkafka ignores `throttle_time_ms`, so it would stay on the former leader. It does refresh its metadata when a connection closes, and

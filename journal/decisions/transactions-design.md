@@ -8,7 +8,7 @@ A *participant* is a partition that a transaction writes; that of a group is its
 
 The coordinator's state is in the offsets topic, so it inherits hot followers, snapshots and confirmed reads. A transactional producer ID has the top bits `011`, its coordinator's partition and 47 random bits, so a leader finds the coordinator from a batch header. Every transaction has a number, also in V1.
 
-A leader holds a transaction's first batch until the coordinator grants it from memory. The batch and its registration then commit in parallel. EndTxn responds when the decision commits, and the control batches follow.
+A leader holds a transaction's first batch until the coordinator grants it from memory. The batch and its registration then commit in parallel. [Release 0.5.0 removed these grants](transaction-grants.md). EndTxn responds when the decision commits, and the control batches follow.
 Brokers hold a request until it can proceed, because each retriable error costs the client a backoff. Every replica derives a table of open transactions and an index of aborted ones from its log, and Fetch omits aborted batches itself.
 
 `spec/transactions.pml` has a counterexample without each of these rules. Its first draft lacked the ordered delivery, and lost a committed write.
@@ -27,7 +27,7 @@ Brokers hold a request until it can proceed, because each retriable error costs 
 | A query registers an unlisted participant if its epoch is current and has ended no transaction | `late-registration` |
 | *Orphaned* aborts only the queried transaction, in the same leader epoch | `reply-binding` |
 | A request that has got a response starts no further write | `cancellation` |
-| Every grant is registered before the entry that ends its transaction | `grant-registration` |
+| A partition appends only after its registration has committed | `grant-registration` |
 | A participant's abort gets a number only if it lacks no decision, checks that its transaction is still open, and then names that number | `abort-delivery-check`, `abort-confirmation`, `abort-number` |
 | The client's part: a V1 producer that abandons a batch raises its epoch. Otherwise that batch can join its next transaction | `client-bump` |
 

@@ -113,7 +113,8 @@ class ConsumerProtocolIT {
     @ParameterizedTest
     @CsvSource({"false, true", "true, true", "true, false"})
     @SuppressWarnings("try")
-    void runningGroupChangesItsProtocolInBothDirections(boolean isCooperative, boolean producesDuringRebalances) throws Exception {
+    void runningGroupChangesItsProtocolInBothDirections(boolean isCooperative, boolean producesDuringRebalances)
+            throws Exception {
         this.producesDuringRebalances = producesDuringRebalances;
         Files.createFile(getEventFile());
         Map<String, Object> classicSettings = Map.of(
@@ -208,7 +209,8 @@ class ConsumerProtocolIT {
     private void runRound(int memberCount, long partitionCount) throws Exception {
         List<Long> expectedCounts = Collections.nCopies(memberCount, partitionCount);
         if (!producesDuringRebalances) {
-            Waits.waitUntil(JavaClients.TIMEOUT, () -> countPartitions(checkHistory()).equals(expectedCounts));
+            Waits.waitUntil(
+                    JavaClients.TIMEOUT, () -> countPartitions(checkHistory()).equals(expectedCounts));
         }
         clients.produceValues(TOPIC, JavaClients.createValues(ROUND_RECORD_COUNT), Map.of());
         producedCount += ROUND_RECORD_COUNT;
@@ -297,7 +299,9 @@ class ConsumerProtocolIT {
         private void consumeRecords(Map<String, Object> settings, String pattern) {
             try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
                 // A cooperative member reads during its join, after its automatic commit, and revokes without another.
-                if (producesDuringRebalances && List.of(CooperativeStickyAssignor.class).equals(settings.get("partition.assignment.strategy"))) {
+                if (producesDuringRebalances
+                        && List.of(CooperativeStickyAssignor.class)
+                                .equals(settings.get("partition.assignment.strategy"))) {
                     revocationCommit = consumer::commitSync;
                 }
                 if (pattern == null) {

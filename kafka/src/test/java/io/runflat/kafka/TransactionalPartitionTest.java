@@ -1,7 +1,5 @@
 package io.runflat.kafka;
 
-import org.apache.kafka.common.message.ApiVersionsResponseData;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
 import static io.runflat.kafka.TestBatches.createBatch;
 import static io.runflat.kafka.TestRequests.createFetch;
 import static io.runflat.kafka.TestRequests.createPosition;
@@ -19,6 +17,8 @@ import io.runflat.replication.PartitionError;
 import io.runflat.replication.TransactionalClient;
 import java.util.List;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.FetchRequestData;

@@ -162,7 +162,8 @@ final class ProduceOperation {
                                 ? Errors.TRANSACTION_ABORTABLE
                                 : Errors.INVALID_TXN_STATE,
                         "the partition is not part of an ongoing transaction of this producer");
-            // librdkafka reuses the sequence of a batch that it has aborted without a response. The sequence error would
+            // librdkafka reuses the sequence of a batch that it has aborted without a response. The sequence error
+            // would
             // be fatal, whereas after this one it aborts and raises its epoch.
             case OUT_OF_ORDER_SEQUENCE_NUMBER ->
                 new ApiError(

@@ -83,10 +83,7 @@ class TransactionApisTest {
         assertThat(commitOffset(version)).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
     }
 
-    /**
-     * A protocol limit. The transaction has started on another coordinator while the connections were idle, so the
-     * broker has the same input if the requests are delayed ones of the first transaction.
-     */
+    /** The transaction has started on another coordinator while the connections were idle. */
     @ParameterizedTest
     @EnumSource(names = {"KAFKAJS", "OTHER", "KAFKA_PYTHON", "LIKE_KAFKA_PYTHON"})
     void clientWithoutRetriesCommitsOnAnIdleConnectionOnceItIsConfirmed(ClientSoftware software) {
@@ -113,6 +110,18 @@ class TransactionApisTest {
         assertThat(commitOffset(1)).isEqualTo(Errors.NONE);
         assertThat(commitTransaction(1).errorCode()).isZero();
         assertThat(describeTransaction(ID).transactionState()).endsWith("Commit");
+    }
+
+    /** A fix must close the connection at the election, since the request then looks like a new one of KafkaJS. */
+    @Test
+    @ExpectedToFail(value = "delayed-request-of-an-unrecognized-producer", withExceptions = AssertionError.class)
+    void delayedCommitWithoutASoftwareNameStaysOutOfATransactionOfAnotherCoordinator() {
+        WireClient endConnection = createConnection(ClientSoftware.OTHER);
+        startSecondTransactionElsewhere();
+
+        client = endConnection;
+        assertThatThrownBy(() -> commitTransaction(1)).hasStackTraceContaining("an earlier transaction");
+        assertThat(describeTransaction(ID).transactionState()).isEqualTo("Ongoing");
     }
 
     @Test
