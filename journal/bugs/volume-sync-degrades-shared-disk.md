@@ -1,7 +1,14 @@
-# A checkpoint of many files can degrade a healthy, shared disk
+# A checkpoint of many files degraded a healthy, shared disk
 
-**Open.** The reproduction of `limits-10-small-segments-degrade-all-disks` failed 3 of 7 runs on 0.5.0, and 0 of 6 on 0.4.0, beside other programs that wrote to the same volume. In four alternating runs each, both passed.
+**Found by** a tester, which is a model. The reproduction of `limits-10-small-segments-degrade-all-disks` failed 3 of 7 runs beside other programs that wrote to the same volume.
 
-**Cause.** The one traced failure waited over 3.1 s in `syncfs`, which a checkpoint calls above 1,024 files, and which also waits for other programs' writes. The call, its threshold and the file counts are those of 0.4.0, so this is probably no regression, but that is not proven.
+**Cause.** Above 1,024 files, a checkpoint calls `syncfs`, which also waits for other programs' writes. It ran on the background loop. One call took over 3.1 s, which counted as a stall, and no segment was flushed meanwhile.
 
-**No fix yet.** Syncing each file took 16 s for 6,000 files. Exempting the call from the stall check would hide a hung disk. It has no test.
+**Fix.** The call runs on a thread of its own, whose delay is not monitored. If it has not returned after 500 ms, or an earlier one is still running, the checkpoint also syncs its files one by one, and ends when either way has finished.
+A hung disk stalls those syncs, so it is still detected. A file that is written after the call's start stays unsynced.
+
+Two simpler fixes were rejected. Always syncing each file took 16 s for 6,000 files. Only exempting the call from the stall check would hide a hung disk, and would still stop the flushes.
+
+**Test.** `VolumeSyncTest`.
+
+**Cost.** One more thread per directory, which is mostly idle. The call still makes the kernel write the other programs' pages early.

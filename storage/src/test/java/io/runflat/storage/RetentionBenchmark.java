@@ -78,7 +78,7 @@ final class RetentionBenchmark implements AutoCloseable {
                     base -> createBatch(base).encodeBatch());
             segmentsByLog.add(segments);
         }
-        SyntheticCheckpoint.writeCheckpoint(context, segmentsByLog);
+        SyntheticCheckpoint.writeCheckpoint(context, loops.getFirst(), segmentsByLog);
     }
 
     /** Prints one JSON object. Each lookup is the first in its log, and reads its index and segment with direct I/O. */

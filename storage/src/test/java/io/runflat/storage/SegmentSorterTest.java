@@ -176,14 +176,30 @@ final class SegmentSorterTest {
 
     @Test
     void sortDoesNotStartWithoutSpaceForItsCopies() throws IOException {
-        writeLogs(_ -> {});
-        storage.fileSystem.setCapacityBytes(sumFileBytes("") + 700 * 1024);
+        for (int seed = 1; seed <= 16; seed++) {
+            assertThat(startsSort(seed, 600 * 1024)).isFalse();
+            assertThat(storage.listFiles(".copy")).isEmpty();
+            assertAllBatches();
+        }
+    }
 
+    /** Whether the copies fit into this space depends on the sizes of the flushes. */
+    @Test
+    void sortAtTheSpaceLimitStartsOnlyIfItCanFinish() throws IOException {
+        for (int seed = 1; seed <= 16; seed++) {
+            boolean hasStarted = startsSort(seed, 700 * 1024);
+            storage.scheduler.runForMs(2_000);
+
+            assertThat(storage.listFiles(".copy").isEmpty()).isEqualTo(!hasStarted);
+            assertAllBatches();
+        }
+    }
+
+    private boolean startsSort(long seed, int freeBytes) throws IOException {
+        writeLogs(seed, _ -> {});
+        storage.fileSystem.setCapacityBytes(sumFileBytes("") + freeBytes);
         restartWithoutDeferral();
-        storage.scheduler.runForMs(2_000);
-
-        assertThat(storage.listFiles(".copy")).isEmpty();
-        assertAllBatches();
+        return storage.scheduler.tryRunUntil(() -> !storage.listFiles(".sort").isEmpty(), 2_000);
     }
 
     @Test
@@ -346,7 +362,11 @@ final class SegmentSorterTest {
     }
 
     private void writeLogs(Consumer<PartitionLog> configurer) {
-        storage = new SimulatedStorage(6);
+        writeLogs(6, configurer);
+    }
+
+    private void writeLogs(long seed, Consumer<PartitionLog> configurer) {
+        storage = new SimulatedStorage(seed);
         storage.config =
                 storage.config.withSharing(new StorageConfig.Sharing(4_096, 0.8, 8, 1 << 30, PERMANENT_DEFERRAL));
         // With tiny runs, a flush of references would be mostly padding.

@@ -63,7 +63,7 @@ final class SimulatedStorage {
         shardLoops = Stream.generate(() -> process.createLoop("shard"))
                 .limit(shardCount)
                 .toList();
-        IoLoops ioLoops = new IoLoops(walLoop, backgroundLoop, List.of(readLoop));
+        IoLoops ioLoops = new IoLoops(walLoop, backgroundLoop, List.of(readLoop), readLoop);
         return DataDirectories.open(
                 PATH,
                 config,

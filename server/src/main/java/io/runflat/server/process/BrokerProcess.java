@@ -221,7 +221,8 @@ final class BrokerProcess extends NodeProcess {
         IoLoops loops = new IoLoops(
                 ThreadEventLoop.start(prefix + "wal"),
                 ThreadEventLoop.start(prefix + "background"),
-                List.of(ThreadEventLoop.start(prefix + "read-0"), ThreadEventLoop.start(prefix + "read-1")));
+                List.of(ThreadEventLoop.start(prefix + "read-0"), ThreadEventLoop.start(prefix + "read-1")),
+                ThreadEventLoop.start(prefix + "sync"));
         // A hung mount must not block this thread. The volume then gets the sizes of the smallest one.
         long volumeBytes = CompletableFuture.supplyAsync(() -> getVolumeBytes(path), loops.backgroundLoop())
                 .completeOnTimeout(0L, VOLUME_QUERY_TIMEOUT_MS, TimeUnit.MILLISECONDS)

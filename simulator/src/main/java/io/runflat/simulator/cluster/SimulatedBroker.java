@@ -340,7 +340,8 @@ public final class SimulatedBroker extends SimulatedMachine {
         IoLoops loops = new IoLoops(
                 disk.createIoLoop(process, prefix + "wal"),
                 disk.createIoLoop(process, prefix + "background"),
-                List.of(disk.createIoLoop(process, prefix + "read-0"), disk.createIoLoop(process, prefix + "read-1")));
+                List.of(disk.createIoLoop(process, prefix + "read-0"), disk.createIoLoop(process, prefix + "read-1")),
+                disk.createIoLoop(process, prefix + "sync"));
         return new BrokerEnvironment.Disk(disk.getPath(), cluster.getConfig().storage(), disk.getFileSystem(), loops);
     }
 

@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -35,6 +36,9 @@ import org.slf4j.LoggerFactory;
 public final class Checkpointer {
     private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
     private static final int MAX_SYNCS_PER_TASK = 32;
+
+    /** A volume without other writers syncs 6,000 segments within this time. */
+    private static final long VOLUME_SYNC_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final DirectoryServices services;
     private final DirectoryContext context;
@@ -119,6 +123,8 @@ public final class Checkpointer {
         private long syncStartMs;
         private int fileCount;
         private int completedShardCount;
+        private boolean fileSyncsStarted;
+        private boolean volumeSynced;
         private boolean aborted;
 
         Attempt(WalCursor replayStart, CheckpointWriter writer) {
@@ -167,21 +173,42 @@ public final class Checkpointer {
         public void completeShard() {
             background.submitTask(0, () -> {
                 if (++completedShardCount == stores.size()) {
-                    fileCount = services.segmentFiles().getUnsyncedFiles().size();
-                    syncStartMs = context.clock().getMonotonicMs();
-                    if (!aborted && fileCount > context.config().segments().maxFileSyncCount()) {
-                        services.segmentFiles().trySyncVolume();
-                    }
-                    syncNextSegments(services.segmentFiles().getUnsyncedFiles().stream()
-                            .gather(Gatherers.<Path>windowFixed(MAX_SYNCS_PER_TASK))
-                            .iterator());
+                    syncSegments(services.segmentFiles().getUnsyncedFiles());
                 }
             });
         }
 
+        /**
+         * If a sync of the volume is slow, the files are also synced individually until it ends. The checkpoint then does
+         * not depend on other programs' writes, and a hung disk still stalls the background loop.
+         */
+        private void syncSegments(List<Path> paths) {
+            fileCount = paths.size();
+            syncStartMs = context.clock().getMonotonicMs();
+            if (aborted || fileCount <= context.config().segments().maxFileSyncCount()) {
+                startFileSyncs(paths);
+                return;
+            }
+            background.submitTask(VOLUME_SYNC_TIMEOUT_NANOS, () -> startFileSyncs(paths));
+            services.segmentFiles().startVolumeSync(isSynced -> {
+                volumeSynced = isSynced;
+                startFileSyncs(paths);
+            });
+        }
+
+        /** Only the first call has an effect. */
+        private void startFileSyncs(List<Path> paths) {
+            if (!fileSyncsStarted) {
+                fileSyncsStarted = true;
+                syncNextSegments(paths.stream()
+                        .gather(Gatherers.<Path>windowFixed(MAX_SYNCS_PER_TASK))
+                        .iterator());
+            }
+        }
+
         /** Queues one group at a time, so that flushes continue between the groups but cannot starve the checkpoint. */
         private void syncNextSegments(Iterator<List<Path>> remaining) {
-            if (aborted || !remaining.hasNext()) {
+            if (aborted || volumeSynced || !remaining.hasNext()) {
                 background.submitPacedTask(this::finishAttempt);
                 return;
             }

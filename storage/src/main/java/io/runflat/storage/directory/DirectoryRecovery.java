@@ -91,7 +91,7 @@ public final class DirectoryRecovery {
         this.random = random;
         this.quarantine = new Quarantine(context);
         this.budget = new MemoryBudget(context.config().memory(), allocator, shardLoops.size());
-        this.segmentFiles = new SegmentFiles(context, random.nextLong());
+        this.segmentFiles = new SegmentFiles(context, ioLoops.volumeSyncLoop(), random.nextLong());
         this.segmentWriter = new SegmentWriter(context, segmentFiles);
         this.replayer = new LogReplayer(
                 budget, segmentFiles, segmentWriter, context.clock().getMonotonicMs());

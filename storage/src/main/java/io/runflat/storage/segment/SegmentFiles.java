@@ -2,6 +2,7 @@ package io.runflat.storage.segment;
 
 import io.runflat.common.ClusterTime;
 import io.runflat.common.CodeProbes;
+import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileHandle;
@@ -12,12 +13,16 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 
@@ -35,15 +40,20 @@ public final class SegmentFiles implements ProducerPageFiles.Directory {
     public record Listing(List<Path> orphanFiles, List<Segment> missingSegments) {}
 
     private final DirectoryContext context;
+    private final EventLoop volumeSyncLoop;
     private final AtomicLong nextSegmentId;
     private final SharedFiles sharedFiles;
     private final ProducerPageFiles producerPages;
     private final SequencedSet<Path> unsyncedFiles = new LinkedHashSet<>();
     private final Queue<Path> filesToDelete = new ArrayDeque<>();
 
+    /** The files whose last write preceded the running volume sync, or null if none is running. */
+    private @Nullable Set<Path> filesInVolumeSync;
+
     /** {@code firstSegmentId} is random, so that no restart reuses an ID. */
-    public SegmentFiles(DirectoryContext context, long firstSegmentId) {
+    public SegmentFiles(DirectoryContext context, EventLoop volumeSyncLoop, long firstSegmentId) {
         this.context = context;
+        this.volumeSyncLoop = volumeSyncLoop;
         this.nextSegmentId = new AtomicLong(firstSegmentId);
         this.sharedFiles = new SharedFiles(context);
         this.producerPages = new ProducerPageFiles(context, this);
@@ -116,6 +126,9 @@ public final class SegmentFiles implements ProducerPageFiles.Directory {
     @Override
     public void recordUnsyncedFile(Path path) {
         unsyncedFiles.add(path);
+        if (filesInVolumeSync != null) {
+            filesInVolumeSync.remove(path);
+        }
     }
 
     public List<Path> getUnsyncedFiles() {
@@ -145,19 +158,48 @@ public final class SegmentFiles implements ProducerPageFiles.Directory {
         try (FileHandle file = StoredFiles.openIfReadable(context.fileSystem(), path)) {
             if (file != null) {
                 file.sync();
-            } else if (context.fileSystem().exists(path)) {
-                trySyncVolume();
+            } else if (context.fileSystem().exists(path) && trySyncVolume()) {
+                unsyncedFiles.clear();
             }
         }
     }
 
-    /** Syncs all files in one operation, or none if the file system cannot. */
-    public void trySyncVolume() throws IOException {
-        if (context.fileSystem().trySyncVolume(getDirectory(context))) {
+    /**
+     * Syncs all files in one operation, which can take any time on a healthy volume that other programs write to. It
+     * therefore runs on a loop of its own, whose delay does not count as a stall. {@code onFinished} gets whether every
+     * write before this call is durable, which is false if the file system cannot or an earlier call is still running.
+     */
+    public void startVolumeSync(Consumer<Boolean> onFinished) {
+        if (filesInVolumeSync != null) {
+            onFinished.accept(false);
+            return;
+        }
+        Set<Path> coveredFiles = new HashSet<>(unsyncedFiles);
+        filesInVolumeSync = coveredFiles;
+        volumeSyncLoop.execute(() -> {
+            try {
+                boolean isSynced = !context.status().isStopped() && trySyncVolume();
+                context.background().submitTask(0, () -> {
+                    filesInVolumeSync = null;
+                    if (isSynced) {
+                        unsyncedFiles.removeAll(coveredFiles);
+                    }
+                    onFinished.accept(isSynced);
+                });
+            } catch (IOException e) {
+                context.status().failDirectory(e);
+            }
+        });
+    }
+
+    /** Thread-safe. */
+    private boolean trySyncVolume() throws IOException {
+        boolean isSynced = context.fileSystem().trySyncVolume(getDirectory(context));
+        if (isSynced) {
             CodeProbes.recordHit("storage.volume_synced");
-            unsyncedFiles.clear();
             context.scheduler().recordSyncs(1);
         }
+        return isSynced;
     }
 
     /** Returns whether {@code segment} refers to small batches and has no copy file. Thread-safe. */

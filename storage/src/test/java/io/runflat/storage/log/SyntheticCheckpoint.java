@@ -1,6 +1,7 @@
 package io.runflat.storage.log;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.runflat.common.EventLoop;
 import io.runflat.storage.checkpoint.CheckpointReader;
 import io.runflat.storage.checkpoint.CheckpointWriter;
 import io.runflat.storage.file.Blocks;
@@ -18,9 +19,9 @@ import java.util.List;
 public final class SyntheticCheckpoint {
     private SyntheticCheckpoint() {}
 
-    public static void writeCheckpoint(DirectoryContext context, List<List<Segment>> segmentsByLog) throws IOException {
+    public static void writeCheckpoint(DirectoryContext context, EventLoop loop, List<List<Segment>> segmentsByLog) throws IOException {
         MemoryBudget budget = new MemoryBudget(context.config().memory(), ByteBufAllocator.DEFAULT, 1);
-        SegmentFiles files = new SegmentFiles(context, 0);
+        SegmentFiles files = new SegmentFiles(context, loop, 0);
         CheckpointReader reader =
                 new CheckpointReader(context, new LogReplayer(budget, files, new SegmentWriter(context, files), 0));
         reader.restoreLogs();
