@@ -24,6 +24,7 @@ public final class ClientActivity {
     private volatile boolean closeRequested;
     private volatile boolean outputClosed;
     private final AtomicLong lastCommittedArrivalMs = new AtomicLong(Long.MIN_VALUE);
+    private volatile long lastArrivalMs = Long.MIN_VALUE;
     private volatile boolean closed;
 
     /** Records whether the broker reads the socket from now on. */
@@ -67,6 +68,16 @@ public final class ClientActivity {
     /** Returns whether a batch has committed that arrived at or after the monotonic {@code timeMs}. */
     public boolean hasCommitSince(long timeMs) {
         return lastCommittedArrivalMs.get() >= timeMs;
+    }
+
+    /** Records the monotonic arrival time of a Produce request. */
+    public void recordArrival(long arrivalTimeMs) {
+        lastArrivalMs = arrivalTimeMs;
+    }
+
+    /** Returns whether a batch of the latest Produce request has committed. */
+    public boolean hasCommitInLastRequest() {
+        return hasCommitSince(lastArrivalMs);
     }
 
     public boolean hasForwardedBatch() {

@@ -10,6 +10,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition that cannot commit does not hold up the other responses of a connection. */
 class StalledPartitionTest {
+    private static final long CONNECTION_ID = 1;
+
     private final TestCluster cluster = new TestCluster();
     private final TestBroker leader = cluster.getBroker(1);
 
@@ -32,6 +34,56 @@ class StalledPartitionTest {
         cluster.waitForResult(withoutSequence);
         assertThat(cluster.waitForResult(leader.append(7, 42, 0, 0)).error).isEqualTo(PartitionError.NONE);
         assertThat(leader.readCommitted()).containsExactly(7L, 8L);
+    }
+
+    @Test
+    void firstCommitAfterACommonStallDoesNotFailTheOtherAppends() {
+        AppendResult result = appendDuringStall();
+        cluster.scheduler.runForMs(500);
+        recordRequest(true);
+        cluster.scheduler.runForMs(40);
+
+        setDisksStalled(false);
+        assertThat(cluster.waitForResult(result).error).isEqualTo(PartitionError.NONE);
+    }
+
+    @Test
+    void lastCommitBeforeAShortCommonStallDoesNotFailTheOtherAppends() {
+        AppendResult result = appendDuringStall();
+        recordRequest(true);
+        recordRequest(false);
+        cluster.scheduler.runForMs(200);
+
+        setDisksStalled(false);
+        assertThat(cluster.waitForResult(result).error).isEqualTo(PartitionError.NONE);
+    }
+
+    @Test
+    void appendFailsLaterIfTheLastRequestHasOnlyStalledPartitions() {
+        AppendResult result = appendDuringStall();
+        recordRequest(true);
+        recordRequest(false);
+        cluster.scheduler.runForMs(320);
+
+        assertThat(result.error).isEqualTo(PartitionError.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
+    }
+
+    /** The client retries early errors, and has no commit yet. */
+    private AppendResult appendDuringStall() {
+        setDisksStalled(true);
+        leader.clientsHaveOtherPartitions = true;
+        leader.otherPartitionsCommit = false;
+        return leader.append(7, 42, 0, 0, CONNECTION_ID);
+    }
+
+    /** Adds a request for another partition to that client's connection. */
+    private void recordRequest(boolean commits) {
+        cluster.scheduler.runForMs(2);
+        long nowMs = leader.process.getMonotonicMs();
+        leader.getClient(CONNECTION_ID).recordArrival(nowMs);
+        if (commits) {
+            leader.getClient(CONNECTION_ID).recordCommit(nowMs);
+        }
     }
 
     @Test

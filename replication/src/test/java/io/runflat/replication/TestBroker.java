@@ -100,6 +100,7 @@ final class TestBroker {
     boolean clientsKeepTimestamps;
     ForwardingPolicy otherClientsForwarding = ForwardingPolicy.NEVER;
     boolean clientsHaveOtherPartitions;
+    boolean otherPartitionsCommit = true;
     boolean batchesViolateTopicRules;
 
     /** For how long the next batches have waited unread in their socket. */
@@ -450,7 +451,7 @@ final class TestBroker {
     }
 
     private AppendOrigin createOrigin(long connectionId, LongSupplier responseTimeMs) {
-        if (clientsHaveOtherPartitions) {
+        if (clientsHaveOtherPartitions && otherPartitionsCommit) {
             getClient(connectionId).recordCommit(Long.MAX_VALUE);
         }
         ClientProfile profile = new ClientProfile(

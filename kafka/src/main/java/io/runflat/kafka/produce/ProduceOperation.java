@@ -83,6 +83,7 @@ final class ProduceOperation {
         // Kafka applies the request's timeout only to acks=all, so clients may send any value with the other settings.
         this.timeoutMs = acks == -1 ? Math.clamp(data.timeoutMs(), MIN_TIMEOUT_MS, MAX_TIMEOUT_MS) : MAX_TIMEOUT_MS;
         this.arrivalTimeMs = getClock().getMonotonicMs();
+        producer.activity().recordArrival(arrivalTimeMs);
         // The version is read before the request is authorized.
         this.timing = new RequestTiming(
                 producer,

@@ -49,6 +49,11 @@ final class PendingAppends {
 
     /** During a stall, also fails the appends that delay their connection's other partitions. */
     void failExpired(long nowMs) {
+        for (PendingAppend append : appends) {
+            if (append.retryingClient() != null) {
+                stall.checkClient(append.retryingClient());
+            }
+        }
         if (stall.isStalled()) {
             failMatching(this::shouldFailEarly, PartitionError.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
         }
@@ -69,7 +74,7 @@ final class PendingAppends {
      */
     private boolean shouldFailEarly(PendingAppend append) {
         ClientActivity client = append.retryingClient();
-        if (client == null || !stall.isStalled() || !client.hasCommitSince(stall.getMonotonicWaitStartMs())) {
+        if (client == null || !stall.isStalled() || !stall.blocksClient(client)) {
             return false;
         }
         CodeProbes.recordHit("replication.stalled_append_answered");
