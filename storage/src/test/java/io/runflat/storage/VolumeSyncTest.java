@@ -26,8 +26,8 @@ final class VolumeSyncTest {
 
     @Test
     void checkpointsContinueOnAHealthyDirectoryWhileAVolumeSyncWaits() {
-        storage.directory = storage.scheduler.runUntilComplete(
-                storage.beginOpen(new ForwardingFileSystem(storage.fileSystem) {
+        storage.directory =
+                storage.scheduler.runUntilComplete(storage.beginOpen(new ForwardingFileSystem(storage.fileSystem) {
                     @Override
                     public boolean trySyncVolume(Path directory) throws IOException {
                         Objects.requireNonNull(SimulatedEventLoop.getCurrent()).setStalled(true);

@@ -13,8 +13,8 @@ final class StallDetector {
     private static final long MIN_STALL_MS = 60;
 
     /**
-     * Added for a connection on which all partitions may be waiting. An error costs about this much: the clients' backoff
-     * of 100 ms, and up to five retries in series.
+     * Added for a connection on which all partitions may be waiting. An error costs about this much: the clients'
+     * backoff of 100 ms, and up to five retries in series.
      */
     private static final long AMBIGUOUS_STALL_MS = 200;
 

@@ -179,8 +179,8 @@ public final class Checkpointer {
         }
 
         /**
-         * If a sync of the volume is slow, the files are also synced individually until it ends. The checkpoint then does
-         * not depend on other programs' writes, and a hung disk still stalls the background loop.
+         * If a sync of the volume is slow, the files are also synced individually until it ends. The checkpoint then
+         * does not depend on other programs' writes, and a hung disk still stalls the background loop.
          */
         private void syncSegments(List<Path> paths) {
             fileCount = paths.size();

@@ -19,7 +19,8 @@ import java.util.List;
 public final class SyntheticCheckpoint {
     private SyntheticCheckpoint() {}
 
-    public static void writeCheckpoint(DirectoryContext context, EventLoop loop, List<List<Segment>> segmentsByLog) throws IOException {
+    public static void writeCheckpoint(DirectoryContext context, EventLoop loop, List<List<Segment>> segmentsByLog)
+            throws IOException {
         MemoryBudget budget = new MemoryBudget(context.config().memory(), ByteBufAllocator.DEFAULT, 1);
         SegmentFiles files = new SegmentFiles(context, loop, 0);
         CheckpointReader reader =
