@@ -29,8 +29,8 @@ One run each, before any change. The limit is the mean linger of 2.5 ms, four tr
 - **A pause costs its own length and no more** on an idle machine, also when it led to moves of the balancer and a demotion. The 109 leader changes cost one second with a p99 of 45 ms.
 - **The second of 237 ms had a disk probe of 64 ms,** so the shared disk started it. One batch also got an early error in that second; see below.
 - **Seconds appear when the round trip stays above about 50 ms.** The busiest partition gets 8% of the records, which is 100 batches of 16 KiB per second from each producer, and a producer has five in flight.
-  In the last row, nine tenths of the load got through while the p99 grew by nearly a second per second. No limit of the broker was reached in that run.
-- **Not seen in any of these runs:** the WAL's rate limit, a wait for a WAL file, or a degraded directory.
+  In the last row, nine tenths of the load got through while the p99 grew by 0.7 s per second.
+- **Not among the events of the worst seconds:** the WAL's rate limit, a wait for a WAL file, or a degraded directory.
 
 ## Early errors for a delay that all partitions share
 
