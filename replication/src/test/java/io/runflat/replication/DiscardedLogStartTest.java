@@ -298,7 +298,12 @@ class DiscardedLogStartTest {
         RepairTest.corruptSegment(third, 10_000);
         third.storageConfig = third.storageConfig.withScrub(StorageConfig.Scrub.DISABLED);
         third.start();
+        // The repair cannot use a fenced peer.
+        second.fenced = true;
         electThird();
+        cluster.scheduler.runForMs(5_000);
+        second.fenced = false;
+        cluster.publishImage();
         cluster.scheduler.runForMs(10_000);
 
         assertThat(third.readRange(trimOffset, 1_000)).isEqualTo(listValues(trimOffset, 1_000));

@@ -59,6 +59,29 @@ final class RemoteRangesTest {
     }
 
     @Test
+    void evictedStaleRangeIsNotServedFromTheTailOrAfterAReplay() {
+        PartitionLog log = storage.createLog(2);
+        List<TestBatch> appended = new ArrayList<>(storage.appendCommittedBatches(log, 6, BATCH_SIZE));
+        adoptHead(log, 3, 0);
+        assertThat(log.getRanges().listHeldRanges()).isEmpty();
+
+        assertThat(log.getRanges().getRemote().evictStaleRanges(1)).isTrue();
+
+        assertThat(log.getRanges().hasUndurableReplacement()).isTrue();
+        assertThat(log.getRanges().getRemote().evictStaleRanges(1)).isFalse();
+        for (int round = 0; round < 3; round++) {
+            assertThat(storage.readOnce(log, 0, 1, Unpooled.buffer())).isEqualTo(ReadStatus.ABSENT);
+            assertThat(log.getRanges().findRemoteRange(0)).isEqualTo(new OffsetRange(0, 3));
+            storage.assertLogEndsWith(log, appended.subList(3, appended.size()));
+            // The second round also flushes the batches around the hole.
+            appended.addAll(storage.appendCommittedBatches(log, 1 + 200 * round, BATCH_SIZE));
+            storage.waitUntilDurable(log);
+            storage.restartAfterPowerLoss();
+            log = storage.findLog(2);
+        }
+    }
+
+    @Test
     void keepsTheSegmentsWithinLocalRetention() {
         source.getRanges().getRemote().setLocalRetention(UNLIMITED, 40_000);
         adoptHead(source, 300, 0);
