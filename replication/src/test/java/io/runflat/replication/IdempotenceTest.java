@@ -112,6 +112,19 @@ class IdempotenceTest {
     }
 
     @Test
+    void heldBatchIsRejectedOnceItDelaysTheResponsesOfOtherPartitions() {
+        sendAndWait(0, 0);
+        cluster.electLeader(2, List.of(1, 2, 3));
+        cluster.getBroker(2).clientsHaveOtherPartitions = true;
+        AppendResult early = send(0, 2);
+        cluster.scheduler.runForMs(14);
+        assertThat(early.isDone()).isFalse();
+
+        cluster.scheduler.runForMs(22);
+        assertThat(early.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @Test
     void heldBatchIsRejectedWhenLeadershipEnds() {
         sendAndWait(0, 0);
         cluster.electLeader(2, List.of(1, 2, 3));

@@ -90,6 +90,9 @@ public final class DuplicateDetector {
     /** Later in an epoch, a sequence gap is not caused by the election. */
     private static final long ELECTION_PERIOD_MS = 500;
 
+    /** Most predecessors arrive within this time after a handover. */
+    private static final long MIN_PREDECESSOR_WAIT_MS = 15;
+
     private static final int MAX_SUSPENDED_COUNT = 64;
     private static final Reject TIMED_OUT = new Reject(PartitionError.REQUEST_TIMED_OUT);
 
@@ -163,11 +166,10 @@ public final class DuplicateDetector {
     Decision checkGap(IncomingBatch batch, long classification, Leader leader, WaitingBatches earlier) {
         boolean isUnknownProducer =
                 classification == ProducerHistory.UNKNOWN_PRODUCER && ProducerStateLoss.mayContinue(replica, batch);
-        // The previous leader may still be rejecting the predecessor. The Java producer needs the response to one retry
-        // before it sends the next, so the wait is shorter once it delays such a response.
+        // The previous leader may still be rejecting the predecessor.
         if (!isUnknownProducer
                 && batch.arrivalTimeMs < leader.getStartTimeMs() + ELECTION_PERIOD_MS
-                && batch.canWait(batch.delaysResponse ? Ticker.INTERVAL_MS : PREDECESSOR_WAIT_MS)) {
+                && canAwaitPredecessor(batch)) {
             return Wait.PREDECESSOR;
         }
         Decision searchDecision = searchUnknownProducer(batch, leader, earlier);
@@ -195,6 +197,19 @@ public final class DuplicateDetector {
         }
         CodeProbes.recordHit("replication.sequence_error");
         return new Reject(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    /**
+     * A held batch delays every later response of its connection, whereas its rejection delays one partition. The Java
+     * producer also needs the response to one retry, of any partition, before it sends the next.
+     */
+    private boolean canAwaitPredecessor(IncomingBatch batch) {
+        AppendOrigin origin = batch.origin;
+        long nowMs = replica.getShard().getLoop().getClock().getMonotonicMs();
+        boolean blocksConnection = origin != null
+                && nowMs - origin.arrivalTimeMs() >= MIN_PREDECESSOR_WAIT_MS
+                && origin.client().hasCommitSince(origin.arrivalTimeMs() + 1);
+        return !blocksConnection && batch.canWait(batch.delaysResponse ? Ticker.INTERVAL_MS : PREDECESSOR_WAIT_MS);
     }
 
     /** Returns null if no evicted row can change {@code classification}. */
