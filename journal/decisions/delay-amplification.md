@@ -32,6 +32,26 @@ One run each, before any change. The limit is the mean linger of 2.5 ms, four tr
   In the last row, nine tenths of the load got through while the p99 grew by 0.7 s per second.
 - **Not among the events of the worst seconds:** the WAL's rate limit, a wait for a WAL file, or a degraded directory.
 
+## Compilation on a starved broker
+
+Seconds of delay can be produced at will: withhold a quarter of the brokers' CPUs in bursts of 5 ms, and shorten the warm-up to 6 s. The load is 75,000/s on a tmpfs, on 20 pinned cores of a shared machine.
+
+| One run's seconds | p99 ms | Compilers, ms | Shards run; wait | Follower round trip |
+|---|---|---|---|---|
+| 1 to 9 | 2,327 to 2,884 | 559 to 781 | 405 to 484; 1,280 to 1,509 | 27 to 57 |
+| 12 to 24 | 49 to 110 | 49 to 230 | 614 to 715; 715 to 863 | 7 to 9 |
+
+The optimizing compiler takes one of the two cores for about 20 s of CPU time, and the other threads share the second. Their round trip then reaches the limit of the busiest partition. The delay ends when the compiler does.
+The less CPU time the host leaves, the longer that takes: in the last row of the first table, the compiler still ran after 40 s, and took more time than the shards.
+Code that runs for the first time starts shorter bursts of 300 to 1,000 ms, such as at the first scrape of the metrics and the first handover.
+
+| The compiler's thread | p99 ms of each run, alternating | Compilers in the bad seconds, ms |
+|---|---|---|
+| Default | 1,778; 2,572 | 559 to 806 |
+| `nice 15` | 220; 1,794 | 522 to 763 |
+
+A lower priority did not reduce the compiler's share, so its gain may be noise.
+
 ## Early errors for a delay that all partitions share
 
 A leader [fails a stalled partition's batches early](connection-isolation.md), if another batch of that connection has committed since the wait began. In a delay of the whole broker or disk, a batch that commits just before or after it
