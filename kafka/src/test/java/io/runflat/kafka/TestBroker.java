@@ -80,6 +80,7 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
     boolean controllerAvailable = true;
     ClientInput clientInput;
     boolean leaseHeld = true;
+    long pacingIntervalNanos;
     boolean isolated;
     NetworkMinority minority;
 
@@ -323,6 +324,11 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
         @Override
         public ClusterImage getImage() {
             return TestBroker.this.getImage();
+        }
+
+        @Override
+        public long getPacingIntervalNanos() {
+            return pacingIntervalNanos;
         }
 
         @Override

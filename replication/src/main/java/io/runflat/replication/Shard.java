@@ -16,6 +16,11 @@ public interface Shard {
     /** The image that this shard has applied. */
     ClusterImage getImage();
 
+    /** The shortest time between two packets of a replication socket. It is 0 unless packets wait in queues. */
+    default long getPacingIntervalNanos() {
+        return 0;
+    }
+
     /**
      * Invokes {@code callback} exactly once. It is confirmed when the controller has granted a lease after the
      * monotonic {@code timeNanos}, so that the image has every earlier decision.

@@ -353,6 +353,10 @@ final class TestBroker {
         return manager.getShard(partitionId).findPartition(partitionId);
     }
 
+    long getPacingIntervalNanos() {
+        return manager.getShard(partitionId).getPacingIntervalNanos();
+    }
+
     Partition getPartition(int index) {
         PartitionId otherId = new PartitionId(partitionId.topicId(), index);
         return manager.getShard(otherId).findPartition(otherId);

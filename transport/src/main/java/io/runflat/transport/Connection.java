@@ -21,6 +21,14 @@ public interface Connection {
         send(message);
     }
 
+    /**
+     * Like {@link #sendAtCycleEnd}, but may also wait until {@code intervalNanos} after the socket's previous write, so
+     * that the messages of several cycles and threads share a packet.
+     */
+    default void sendPaced(ByteBuf message, long intervalNanos) {
+        sendAtCycleEnd(message);
+    }
+
     /** Returns false while the outbound queue is above its limit. {@link #send} still accepts messages. */
     boolean isWritable();
 

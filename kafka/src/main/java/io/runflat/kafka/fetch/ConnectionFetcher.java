@@ -1,5 +1,7 @@
 package io.runflat.kafka.fetch;
 
+import java.util.concurrent.TimeUnit;
+import java.util.Objects;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.ScheduledTask;
@@ -28,6 +30,9 @@ final class ConnectionFetcher {
     /** The clients' default. */
     private static final int LOW_MEMORY_WAIT_MS = 500;
 
+    /** While packets wait in queues, a tail consumer's responses are this many of the shard's pacing intervals apart. */
+    private static final int PACING_INTERVALS_PER_RESPONSE = 4;
+
     private final ClientConnection connection;
     private final EventLoop loop;
     private final int brokerId;
@@ -36,6 +41,7 @@ final class ConnectionFetcher {
     private final ClientMemoryBudget responseMemory;
     private final Runnable finishTask = this::finishOperation;
     private final Runnable successorTask = this::endLongPoll;
+    private final Runnable pacingTask = this::finishPacing;
     private @Nullable FetchSession session;
     private int lastSessionId;
     private int sessionId = FetchMetadata.INVALID_SESSION_ID;
@@ -46,6 +52,10 @@ final class ConnectionFetcher {
     private long finalDeadlineMs;
     private @Nullable ScheduledTask timer;
     private long timerDeadlineMs;
+    private long lastResponseNanos;
+
+    /** Null unless {@link #operation} has yet to start reading. */
+    private @Nullable ScheduledTask pacingTimer;
 
     ConnectionFetcher(ClientConnection connection, int brokerId, Shards shards) {
         this.connection = connection;
@@ -115,6 +125,7 @@ final class ConnectionFetcher {
 
     /** Also completes the fetch that is in flight, if any. */
     void closeSession() {
+        finishPacing();
         if (timer != null) {
             timer.cancel();
             timer = null;
@@ -160,7 +171,29 @@ final class ConnectionFetcher {
         waitDeadlineMs = nowMs + maxWaitMs;
         finalDeadlineMs = nowMs + Math.max(maxWaitMs, DISK_READ_TIMEOUT_MS);
         checkDeadlines(nowMs);
-        started.startReading();
+        long delayNanos = Math.min(computePacingDelayNanos(), TimeUnit.MILLISECONDS.toNanos(maxWaitMs));
+        if (delayNanos > 0) {
+            pacingTimer = loop.scheduleNanos(delayNanos, pacingTask);
+        } else {
+            started.startReading();
+        }
+    }
+
+    /** A consumer fetches again at once, so without this its requests would fill whatever the network can carry. */
+    private long computePacingDelayNanos() {
+        long intervalNanos = PACING_INTERVALS_PER_RESPONSE * connection.getShard().getPacingIntervalNanos();
+        return intervalNanos > 0 && session != null && session.wasSmallTailResponse()
+                ? lastResponseNanos + intervalNanos - loop.getClock().getMonotonicNanos()
+                : 0;
+    }
+
+    private void finishPacing() {
+        ScheduledTask pending = pacingTimer;
+        pacingTimer = null;
+        if (pending != null) {
+            pending.cancel();
+            Objects.requireNonNull(operation).startReading();
+        }
     }
 
     /**
@@ -176,6 +209,7 @@ final class ConnectionFetcher {
     /** After a leader change, the client's Metadata or OffsetForLeaderEpoch request would wait behind an idle fetch. */
     private void endLongPoll() {
         loop.execute(() -> {
+            finishPacing();
             if (operation != null) {
                 operation.advanceTimeout(FetchOperation.Timeout.MAX_WAIT);
             }
@@ -183,6 +217,7 @@ final class ConnectionFetcher {
     }
 
     private void finishOperation() {
+        lastResponseNanos = loop.getClock().getMonotonicNanos();
         operation = null;
     }
 

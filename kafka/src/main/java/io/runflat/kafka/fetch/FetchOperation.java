@@ -40,6 +40,9 @@ final class FetchOperation {
     /** A response of this size with deferred reads is part of a replay. */
     private static final int MIN_BACKLOG_BYTES = 256 * 1024;
 
+    /** A larger response fills the kernel's largest packet, so pacing would save none. */
+    private static final int MAX_PACED_RESPONSE_BYTES = 64 * 1024;
+
     /** After this long, a response goes out with an unknown high watermark for its unconfirmed partitions. */
     private static final long CONFIRMATION_TIMEOUT_MS = 1_000;
 
@@ -380,7 +383,8 @@ final class FetchOperation {
     }
 
     private void sendResponse() {
-        session.recordResponse(limited || hasDeferredRead);
+        boolean isLimited = limited || hasDeferredRead;
+        session.recordResponse(isLimited, hasLiveRecords && !isLimited && !diskReadPending && sizeBytes < MAX_PACED_RESPONSE_BYTES);
         connection.getFlowOwner().setBacklog(limited || (hasDeferredRead && sizeBytes >= MIN_BACKLOG_BYTES));
         boolean hasRepeatedRead = false;
         List<RecordBuffer> buffers = new ArrayList<>(2);

@@ -64,6 +64,7 @@ final class FetchSession {
 
     private int firstShardIndex;
     private boolean wasLimited;
+    private boolean wasSmallTailResponse;
     private boolean readsCommitted;
 
     FetchSession(Shards shards, Workers workers, ClientMemoryBudget memory, String listenerName) {
@@ -139,8 +140,14 @@ final class FetchSession {
         return wasLimited;
     }
 
+    /** Returns whether the last response had new records, left none behind, and did not fill a packet. */
+    boolean wasSmallTailResponse() {
+        return wasSmallTailResponse;
+    }
+
     /** After a response that left data behind, another shard gets the first use of the byte limit. */
-    void recordResponse(boolean isLimited) {
+    void recordResponse(boolean isLimited, boolean isSmallTailResponse) {
+        wasSmallTailResponse = isSmallTailResponse;
         wasLimited = isLimited;
         firstShardIndex = (firstShardIndex + (isLimited ? 1 : 0)) % readers.size();
     }

@@ -132,7 +132,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
             sendQueue.remove().writeEntries(message);
         }
         lastSendMs = shard.getTimeMs();
-        connection.send(message);
+        connection.sendPaced(message, shard.getPacingIntervalNanos());
     }
 
     private int takeCredit() {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The leader's end of one follower connection. It coalesces the streams that have changed into one message.
  *
- * <p>It sends at the end of the cycle, after the {@link SendInterval} unless the message is full.
+ * <p>It sends at the end of the cycle. The socket then applies the {@link PacingInterval}.
  */
 public final class ReplicationSender implements ConnectionListener, FollowerMessages.Handler {
     /** One turn of a stream in the rotation. */
@@ -96,6 +96,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
 
     private long expectedBytes;
     private long acknowledgmentDelayNanos;
+    private long minAcknowledgmentDelayNanos = Long.MAX_VALUE;
     private long firstEnqueueNanos;
     private long lastSendNanos;
     private long lastEchoedSendNanos;
@@ -165,6 +166,11 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
         return Math.min(LagDetector.BASE_TIMEOUT_MS + delayMs, MAX_LAG_TIMEOUT_MS);
     }
 
+    /** Excludes the distance to the follower, which fewer packets do not shorten. */
+    long getQueueingDelayNanos() {
+        return Math.max(0, acknowledgmentDelayNanos - minAcknowledgmentDelayNanos);
+    }
+
     /** Counts from the send time that the follower echoed, so a response that waited out a pause is not recent. */
     boolean hasRecentResponse() {
         return getNanos() - lastEchoedSendNanos < RECENT_RESPONSE_NANOS;
@@ -228,13 +234,8 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
     }
 
     private void scheduleSend() {
-        if (sendQueue.isEmpty() || creditBytes <= 0) {
-            return;
-        }
-        if (kind == ConnectionKind.LIVE && expectedBytes >= MAX_MESSAGE_BYTES) {
+        if (!sendQueue.isEmpty() && creditBytes > 0) {
             sendTask.requestRun();
-        } else if (!sendTask.isRequested()) {
-            sendTask.requestRunAt(SendInterval.computeNextSendNanos(lastSendNanos, acknowledgmentDelayNanos));
         }
     }
 
@@ -295,7 +296,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
     private void sendMessage(ByteBuf message) {
         creditBytes -= message.readableBytes();
         firstPendingSendMs = Math.min(firstPendingSendMs, shard.getTimeMs());
-        connection.send(message);
+        connection.sendPaced(message, shard.getPacingIntervalNanos());
     }
 
     /** The follower answers every message, so the keep-alive detects a half-open connection at both ends. */
@@ -344,6 +345,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
             long sampleNanos =
                     Math.clamp(getNanos() - echoedTimeNanos, 0, TimeUnit.MILLISECONDS.toNanos(getResponseTimeoutMs()));
             acknowledgmentDelayNanos += (sampleNanos - acknowledgmentDelayNanos) / DELAY_SMOOTHING_SAMPLES;
+            minAcknowledgmentDelayNanos = Math.min(minAcknowledgmentDelayNanos, sampleNanos);
         }
     }
 

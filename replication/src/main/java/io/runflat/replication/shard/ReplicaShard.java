@@ -397,6 +397,11 @@ final class ReplicaShard implements Shard, LoadReporter.Source {
     }
 
     @Override
+    public long getPacingIntervalNanos() {
+        return context.getPacingIntervalNanos();
+    }
+
+    @Override
     public EventLoop getLoop() {
         return context.getLoop();
     }

@@ -44,6 +44,7 @@ public final class ShardContext {
     private ClusterImage image = ClusterImage.EMPTY;
     private long brokerEpoch = NOT_REGISTERED;
     private long followerDelayNanos;
+    private long pacingIntervalNanos;
     private long aclVersion;
     private volatile @Nullable RemoteLogStore remoteStore;
     private final AtomicLong uploadBacklogBytes = new AtomicLong();
@@ -209,6 +210,15 @@ public final class ShardContext {
     /** The recent average over all followers. */
     public long getFollowerDelayNanos() {
         return followerDelayNanos;
+    }
+
+    /** The shortest time between two packets of a replication socket. It is 0 unless packets wait in queues. */
+    public long getPacingIntervalNanos() {
+        return pacingIntervalNanos;
+    }
+
+    public void setPacingIntervalNanos(long intervalNanos) {
+        pacingIntervalNanos = intervalNanos;
     }
 
     /** Thread-safe. */

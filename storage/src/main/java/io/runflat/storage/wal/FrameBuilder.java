@@ -29,7 +29,6 @@ final class FrameBuilder {
     private final ByteBuffer frame;
     private final ByteBuffer compressedFrame;
     private int largeBatchBytes;
-    private int completedCount;
     /** The entry that did not end in the last frame. It starts the next one. */
     private @Nullable WalEntry unfinishedEntry;
 
@@ -77,7 +76,6 @@ final class FrameBuilder {
             completedEntries
                     .computeIfAbsent(Objects.requireNonNull(entry.handOff).submitter, _ -> new ArrayList<>())
                     .add(entry);
-            completedCount++;
             entry = queue.pollEntry();
         }
         unfinishedEntry = entry;
@@ -149,16 +147,10 @@ final class FrameBuilder {
         }
     }
 
-    /** The entries that ended in the last frame, until they are reported. */
-    int countCompletedEntries() {
-        return completedCount;
-    }
-
     /** Tells each shard which of its entries ended in the last frame. */
     void reportDurableEntries() {
         completedEntries.forEach(WalSubmitter::reportDurableEntries);
         completedEntries.clear();
-        completedCount = 0;
     }
 
     /** A large batch is split only at the end of a file, or if no frame can hold it. */

@@ -30,13 +30,6 @@ public final class WalWriter {
      */
     private static final long LIMITED_INTERVAL_MS = 100;
 
-    /**
-     * A frame with this many entries has concurrent writers, so a longer interval fills the next one instead of idling.
-     */
-    private static final int CONCURRENT_ENTRY_COUNT = 16;
-
-    private static final int CONCURRENT_INTERVAL_FACTOR = 2;
-
     /** During a deferral, bandwidth is scarcer than space, so a shared file may be mostly batches that are copied. */
     private static final double DEFERRAL_MIN_FRACTION = 0.25;
 
@@ -55,6 +48,7 @@ public final class WalWriter {
 
     private @Nullable FileHandle openFile;
     private boolean fileSparse;
+    private long frameStartNanos;
     private long largeBatchBytesInFile;
     /** The size of the current frame that the rate limit allows, or 0 if the limit does not apply. */
     private long limitedFrameBytes;
@@ -171,6 +165,7 @@ public final class WalWriter {
         try {
             FileHandle file = openFileWithSpace();
             if (file != null) {
+                frameStartNanos = context.clock().getMonotonicNanos();
                 builder.fillFrame(chooseFrameBytes());
                 // Read after the entries were taken, so it is at least the version that preceded any of them.
                 long metadataVersion = requestedMetadataVersion.get();
@@ -252,8 +247,9 @@ public final class WalWriter {
         if (cursor.file().shared()) {
             builder.publishLocations(cursor);
         }
-        intervalNanos = Math.max(
-                intervalNanos, getIntervalFactor() * context.config().wal().minCommitIntervalNanos());
+        if (fileSparse) {
+            intervalNanos = Math.max(intervalNanos, SPARSE_INTERVAL_FACTOR * context.config().wal().minCommitIntervalNanos());
+        }
         writtenEntryBytes.addAndGet(builder.getEntryBytes());
         largeBatchBytesInFile += builder.getLargeBatchBytes();
         cursor = cursor.skipFrame(frame.capacity());
@@ -265,19 +261,14 @@ public final class WalWriter {
                 : TimeUnit.MILLISECONDS.toNanos(LIMITED_INTERVAL_MS) * frame.capacity() / limitedFrameBytes;
         context.deferral().recordCommit(frame.capacity(), Math.max(latencyNanos, limitedNanos));
         compression.recordWait(Math.max(0, limitedNanos - latencyNanos));
-        long delayNanos = Math.max(builder.isFull() ? 0 : intervalNanos, limitedNanos) - latencyNanos;
+        // The next frame needs about as long to build as this one, so its write starts one interval after this write.
+        long idleNanos = builder.isFull() ? 0 : intervalNanos - (startNanos - frameStartNanos);
+        long delayNanos = Math.max(idleNanos, limitedNanos) - latencyNanos;
         if (delayNanos > 0) {
             loop.scheduleNanos(delayNanos, commitTask);
         } else {
             loop.execute(commitTask);
         }
-    }
-
-    private int getIntervalFactor() {
-        if (fileSparse) {
-            return SPARSE_INTERVAL_FACTOR;
-        }
-        return builder.countCompletedEntries() >= CONCURRENT_ENTRY_COUNT ? CONCURRENT_INTERVAL_FACTOR : 1;
     }
 
     private void closeFile() throws IOException {

@@ -68,10 +68,15 @@ final class MultiplexedConnection implements Connection {
 
     @Override
     public void send(ByteBuf message) {
+        sendPaced(message, 0);
+    }
+
+    @Override
+    public void sendPaced(ByteBuf message, long intervalNanos) {
         if (closed) {
             message.release();
         } else {
-            socket.sendData(id, message);
+            socket.sendData(id, message, intervalNanos);
         }
     }
 

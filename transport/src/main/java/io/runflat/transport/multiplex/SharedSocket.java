@@ -108,8 +108,8 @@ final class SharedSocket implements ConnectionListener {
     }
 
     /** Thread-safe. */
-    void sendData(int connectionId, ByteBuf message) {
-        loop.execute(new DataWrite(this, connectionId, message));
+    void sendData(int connectionId, ByteBuf message, long intervalNanos) {
+        loop.execute(new DataWrite(this, connectionId, message, intervalNanos));
     }
 
     /** Thread-safe. */
@@ -130,7 +130,11 @@ final class SharedSocket implements ConnectionListener {
     }
 
     private void writeMessage(ByteBuf payload, int connectionId, byte type) {
-        getSocket().sendAtCycleEnd(payload.writeInt(connectionId).writeByte(type));
+        writeMessage(payload, connectionId, type, 0);
+    }
+
+    private void writeMessage(ByteBuf payload, int connectionId, byte type, long intervalNanos) {
+        getSocket().sendPaced(payload.writeInt(connectionId).writeByte(type), intervalNanos);
         if (!getSocket().isWritable()) {
             writable = false;
         }
@@ -208,10 +212,10 @@ final class SharedSocket implements ConnectionListener {
         connections.clear();
     }
 
-    private record DataWrite(SharedSocket socket, int connectionId, ByteBuf message) implements Runnable {
+    private record DataWrite(SharedSocket socket, int connectionId, ByteBuf message, long intervalNanos) implements Runnable {
         @Override
         public void run() {
-            socket.writeMessage(message, connectionId, DATA);
+            socket.writeMessage(message, connectionId, DATA, intervalNanos);
         }
     }
 }

@@ -32,11 +32,17 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
     private static final WriteBufferWaterMark WATERMARKS = new WriteBufferWaterMark(2 << 20, 4 << 20);
 
+    /** The kernel's largest packet, before any segmentation offload. More bytes save nothing by waiting. */
+    private static final int MAX_PACED_BYTES = 64 * 1024;
+
     private final NettyEventLoop loop;
     private final ByteBufAllocator allocator;
     private final List<ByteBuf> queuedFrames = new ArrayList<>();
     private final Runnable flushTask = this::flushMessages;
+    private final Runnable pacingTask = this::finishPacingInterval;
     private long queuedBytes;
+    private long unflushedBytes;
+    private long lastFlushNanos = Long.MIN_VALUE;
     private @Nullable ConnectionListener listener;
     /** Null until the handshake is complete. */
     private @Nullable Channel channel;
@@ -46,6 +52,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     private int protocolVersion;
     private int acceptorClusterVersion;
     private boolean flushScheduled;
+    private boolean pacingTimerScheduled;
     private boolean closed;
 
     NettyConnection(NettyEventLoop loop, ByteBufAllocator allocator) {
@@ -109,6 +116,29 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     @Override
     public void sendAtCycleEnd(ByteBuf message) {
         writeMessage(message);
+        scheduleFlush();
+    }
+
+    @Override
+    public void sendPaced(ByteBuf message, long intervalNanos) {
+        writeMessage(message);
+        long nowNanos = loop.getClock().getMonotonicNanos();
+        if (nowNanos >= lastFlushNanos + intervalNanos || unflushedBytes >= MAX_PACED_BYTES) {
+            scheduleFlush();
+        } else if (!pacingTimerScheduled && !flushScheduled) {
+            pacingTimerScheduled = true;
+            loop.scheduleNanos(lastFlushNanos + intervalNanos - nowNanos, pacingTask);
+        }
+    }
+
+    private void finishPacingInterval() {
+        pacingTimerScheduled = false;
+        if (unflushedBytes > 0) {
+            scheduleFlush();
+        }
+    }
+
+    private void scheduleFlush() {
         if (!flushScheduled) {
             flushScheduled = true;
             loop.executeAtCycleEnd(flushTask);
@@ -117,6 +147,8 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
 
     private void flushMessages() {
         flushScheduled = false;
+        unflushedBytes = 0;
+        lastFlushNanos = loop.getClock().getMonotonicNanos();
         if (!closed && channel != null) {
             channel.flush();
         }
@@ -133,6 +165,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
             message.release();
             failConnection(CloseCause.FAILED);
         } else if (channel != null) {
+            unflushedBytes += Frames.HEADER_SIZE + message.readableBytes();
             channel.write(Frames.prependHeader(message), channel.voidPromise());
         } else {
             queuedBytes += message.readableBytes();

@@ -1,5 +1,6 @@
 package io.runflat.transport.netty;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -116,6 +117,33 @@ class NettyTransportTest {
         for (byte[] expected : expectedMessages) {
             assertThat(clientEvents.messages.take()).isEqualTo(expected);
         }
+    }
+
+    @Test
+    void pacedMessagesWaitForTheIntervalOrAFullPacket() throws Exception {
+        long intervalNanos = TimeUnit.HOURS.toNanos(1);
+        Connection connection = connect(client, "record", opened -> send(opened, new byte[1]));
+        assertThat(serverEvents.messages.take()).hasSize(1);
+
+        sendPaced(connection, 2, intervalNanos);
+        assertThat(serverEvents.messages.poll(100, TimeUnit.MILLISECONDS)).isNull();
+        sendPaced(connection, 65_536, intervalNanos);
+        assertThat(serverEvents.messages.take()).hasSize(2);
+        assertThat(serverEvents.messages.take()).hasSize(65_536);
+    }
+
+    @Test
+    void pacedMessagesLeaveAfterTheInterval() throws Exception {
+        Connection connection = connect(client, "record", _ -> {});
+
+        for (int size = 1; size <= 5; size++) {
+            sendPaced(connection, size, TimeUnit.MILLISECONDS.toNanos(20));
+            assertThat(serverEvents.messages.take()).hasSize(size);
+        }
+    }
+
+    private void sendPaced(Connection connection, int sizeBytes, long intervalNanos) {
+        clientLoop.execute(() -> connection.sendPaced(connection.allocateMessage(sizeBytes).writeZero(sizeBytes), intervalNanos));
     }
 
     @Test
