@@ -80,6 +80,56 @@ The gain in latency is not measured: the next fleet had other hosts, of which a 
 That run showed another cause. Five brokers had 31 to 47 replicas instead of 300, because placement had skipped them while they were demoted, and the topics were created then. The balancer did not repair it, since it waits for 30 s
 without a change of health. This probably also explains part of the 13 brokers without leaderships in the earlier runs. A slow broker now gets its share of a new topic, and leads it after its recovery.
 
+## The slowest brokers instead of the first
+
+The reserve failed too. In the next two runs on 60 brokers, all six tokens went while the load rose or a backlog was written, and about 300 times another outlier kept its leaderships. One of those, whose host took 3.8 cores, had a median commit of 320 ms, and set the p99 of the whole run at 3 s.
+A token did two jobs: it bounded the pile-up, and by lasting 10 minutes it bounded the rotation. They now have separate rules, which replace the tokens.
+
+| Job | Rule | Why not simpler |
+|---|---|---|
+| Pile-up | Two brokers are demoted at once, or a tenth if their mean delay is 20 ms | Without that floor, six slight outliers would always be demoted, and each adds a quarter to its peers' load |
+| The slowest first | At the limit, twice the delay replaces a demoted broker | A new delay is estimated from its rate of growth. Compared by the window, the next broker always looked worse, which sank the earlier attempt |
+| A broker that is slow only as a leader | A demoted broker's delay decays with a half-life of 3 s, which doubles when the delay returns with the leaderships | Such brokers would otherwise replace each other every few seconds |
+| A delay that follows the leaderships | Within 10 s of a handover, a receiver is demoted only once per slow broker in 10 minutes, and its own receivers are not | With no demotion, a receiver's own fault would stay |
+| A busy network | Late time is multiplied by the late probes' round trip | In the replay, the median link was late for 11 to 17% of the time, and the worst broker's for only 60 to 70%, like those of several others |
+| Slow neighbors | A link counts only for its slower end | The first test on 60 brokers demoted a healthy one between three slow ones |
+
+A leader's commit latency was the other candidate for the signal. It also rises with its followers' and its own disk, and a demoted broker has none, so it could not show a recovery. It was not built.
+
+### Simulated
+
+Sixty brokers with four leaderships each ran the controller and the probes for 300 s. Each broker became slow at random for 10 to 50 s: on average two were paused for 70% of the time, and six for 10%. Cells are three seeds.
+
+| Version | Leaderships on the severely slow brokers, % | Of 17 or 18 such faults, those that kept leaderships | Median time to move, s | Demotions | Most leaderships on one broker |
+|---|---|---|---|---|---|
+| No demotion, computed | 3.3, 2.9, 2.5 | All | | 0 | 4 |
+| Tokens | 2.0, 2.2, 1.5 | 11, 11, 11 | 5.5, 5, 5 | 10, 9, 11 | 8, 8, 7 |
+| Without the floor and the round trips | 0.35, 0.25, 0.36 | 1, 0, 0 | 3, 3, 3 | 48, 68, 57 | 10, 10, 10 |
+| **Now** | 0.35, 0.23, 0.22 | 1, 0, 0 | 3, 3, 3 | 41, 54, 48 | 9, 10, 10 |
+
+`SlowBrokerSelectionTest` has a case for each rule. Two limits of the new tests were first guessed too low, and are now derived: brokers that are slow only as leaders still replaced each other five times in their third and fourth minute, and
+where every link is late, a round trip of 11 times the usual one needs 3 s more.
+
+### Real processes
+
+```sh
+bin/runflat bench run --controllers 1 --payload json --skip-read-back --groups 1 --brokers 6 --broker-cores 1 --cpus 22-31 --partitions 120 --rate 6000 --warm-up 14s --duration 50s \
+  --fault slow-cpu,node=1,at=1s,for=12s --fault slow-cpu,node=4,at=13s,for=12s --fault slow-cpu,node=2,at=25s,for=12s --fault slow-cpu,node=5,at=37s,for=12s
+```
+
+Cells are the seconds whose p99 was above 50 ms, in one run each. Other seconds had 8 to 18 ms.
+
+| Version | First fault | Second | Third | Fourth |
+|---|---|---|---|---|
+| Tokens | 4 | 3 | 12 | 12 |
+| Without the floor and the round trips | 3 | 3 | 4 | 3 |
+
+### Cost
+
+- There are more demotions, and the balancer waits for 30 s without one.
+- A receiver's own fault waits if its slow peer has already caused a demotion: until that peer is restored, and for 10 minutes at most.
+- Until every broker reports round trips, as in an upgrade from 0.4.0, hardly any delay reaches the floor, so two brokers are demoted at most.
+
 ## Failed links
 
 The choice of a leader compared only the conditions of single replicas, and at most a third of the brokers are demoted. Now a member that reaches k healthy disks precedes one that does not, once a link has been down for 600 ms. Without a failed link all members have the same count, so nothing else changes.

@@ -117,6 +117,7 @@ class FetchPacingTest {
     }
 
     private List<Long> receiveOffsets() {
-        return listOffsets(listPartitions(client.receiveResponse(FetchResponseData.class)).getFirst());
+        return listOffsets(
+                listPartitions(client.receiveResponse(FetchResponseData.class)).getFirst());
     }
 }

@@ -16,7 +16,8 @@ class CommitIntervalTest {
         storage.config = storage.config.withMemoryBudget(8 << 20);
         storage.startDirectory();
         storage.walLoop.setLatencyNanos(1_000, 20_000);
-        List<PartitionLog> logs = IntStream.range(0, 20).mapToObj(storage::createLog).toList();
+        List<PartitionLog> logs =
+                IntStream.range(0, 20).mapToObj(storage::createLog).toList();
         storage.scheduler.runForMs(100);
         Set<Long> durableOffsets = new HashSet<>();
 

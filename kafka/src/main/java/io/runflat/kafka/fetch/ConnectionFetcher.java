@@ -1,7 +1,5 @@
 package io.runflat.kafka.fetch;
 
-import java.util.concurrent.TimeUnit;
-import java.util.Objects;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.ScheduledTask;
@@ -11,6 +9,8 @@ import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.kafka.memory.ClientMemoryBudget;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.replication.Shards;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -30,7 +30,9 @@ final class ConnectionFetcher {
     /** The clients' default. */
     private static final int LOW_MEMORY_WAIT_MS = 500;
 
-    /** While packets wait in queues, a tail consumer's responses are this many of the shard's pacing intervals apart. */
+    /**
+     * While packets wait in queues, a tail consumer's responses are this many of the shard's pacing intervals apart.
+     */
     private static final int PACING_INTERVALS_PER_RESPONSE = 4;
 
     private final ClientConnection connection;
@@ -181,7 +183,8 @@ final class ConnectionFetcher {
 
     /** A consumer fetches again at once, so without this its requests would fill whatever the network can carry. */
     private long computePacingDelayNanos() {
-        long intervalNanos = PACING_INTERVALS_PER_RESPONSE * connection.getShard().getPacingIntervalNanos();
+        long intervalNanos =
+                PACING_INTERVALS_PER_RESPONSE * connection.getShard().getPacingIntervalNanos();
         return intervalNanos > 0 && session != null && session.wasSmallTailResponse()
                 ? lastResponseNanos + intervalNanos - loop.getClock().getMonotonicNanos()
                 : 0;

@@ -384,7 +384,8 @@ final class FetchOperation {
 
     private void sendResponse() {
         boolean isLimited = limited || hasDeferredRead;
-        session.recordResponse(isLimited, hasLiveRecords && !isLimited && !diskReadPending && sizeBytes < MAX_PACED_RESPONSE_BYTES);
+        session.recordResponse(
+                isLimited, hasLiveRecords && !isLimited && !diskReadPending && sizeBytes < MAX_PACED_RESPONSE_BYTES);
         connection.getFlowOwner().setBacklog(limited || (hasDeferredRead && sizeBytes >= MIN_BACKLOG_BYTES));
         boolean hasRepeatedRead = false;
         List<RecordBuffer> buffers = new ArrayList<>(2);

@@ -5,7 +5,9 @@ package io.runflat.replication.leader;
  * more time than they wait for each other; see journal/decisions/packets-per-message.md.
  */
 final class PacingInterval {
-    /** An acknowledgment on a network without queues takes up to this much longer than the fastest, for its WAL write. */
+    /**
+     * An acknowledgment on a network without queues takes up to this much longer than the fastest, for its WAL write.
+     */
     private static final long FREE_DELAY_NANOS = 4_000_000;
 
     /** The intervals in both directions are part of the delay, so a factor of 2 or less would sustain itself. */

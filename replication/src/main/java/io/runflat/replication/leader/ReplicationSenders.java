@@ -1,9 +1,9 @@
 package io.runflat.replication.leader;
 
-import io.runflat.replication.state.Ticker;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.state.ShardContext;
+import io.runflat.replication.state.Ticker;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import java.util.ArrayList;

@@ -248,7 +248,9 @@ public final class WalWriter {
             builder.publishLocations(cursor);
         }
         if (fileSparse) {
-            intervalNanos = Math.max(intervalNanos, SPARSE_INTERVAL_FACTOR * context.config().wal().minCommitIntervalNanos());
+            intervalNanos = Math.max(
+                    intervalNanos,
+                    SPARSE_INTERVAL_FACTOR * context.config().wal().minCommitIntervalNanos());
         }
         writtenEntryBytes.addAndGet(builder.getEntryBytes());
         largeBatchBytesInFile += builder.getLargeBatchBytes();

@@ -212,7 +212,8 @@ final class SharedSocket implements ConnectionListener {
         connections.clear();
     }
 
-    private record DataWrite(SharedSocket socket, int connectionId, ByteBuf message, long intervalNanos) implements Runnable {
+    private record DataWrite(SharedSocket socket, int connectionId, ByteBuf message, long intervalNanos)
+            implements Runnable {
         @Override
         public void run() {
             socket.writeMessage(message, connectionId, DATA, intervalNanos);

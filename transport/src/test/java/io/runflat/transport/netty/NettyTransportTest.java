@@ -1,6 +1,5 @@
 package io.runflat.transport.netty;
 
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +27,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -143,7 +143,8 @@ class NettyTransportTest {
     }
 
     private void sendPaced(Connection connection, int sizeBytes, long intervalNanos) {
-        clientLoop.execute(() -> connection.sendPaced(connection.allocateMessage(sizeBytes).writeZero(sizeBytes), intervalNanos));
+        clientLoop.execute(
+                () -> connection.sendPaced(connection.allocateMessage(sizeBytes).writeZero(sizeBytes), intervalNanos));
     }
 
     @Test
