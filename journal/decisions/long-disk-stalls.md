@@ -37,3 +37,77 @@ A run with `--non-idempotent` keeps the leaders without a change of code, and so
 
 So the handovers are the largest cause, but the substitutes' start and the followers' return are bursts of the same kind.
 The 2 s stall had a p99 of 21 to 26 ms against 18, and the second after it 14 to 15.
+
+## Two designs
+
+| | A: the leader stays, and its substitute joins the ISR (chosen) | B: [one partition moves at a time](leader-move-latency.md#moving-one-partition-at-a-time) |
+|---|---|---|
+| p99 in a 7 s stall: led, followed, other. One run each on the 20 cores, before the compiler change below | 43, 29, 27 | 60, 60, 59 |
+| Its recovery | 38, 24, 24 | 46, 48, 47 |
+| Leader changes | Only in the offsets topic | Two per partition |
+| New records have two copies | For 2.5 s and the substitutes' start, which is at most 0.7 s | The same. The substitute of a leader's slot has the data, but does not count until the move |
+| A second slow disk | Hidden once the substitute is in the ISR | Visible in each partition until it has moved, which takes up to 10 s |
+| No spare broker | Two copies until the backfill | The same |
+| An hour-long slow disk, by reasoning | Cold reads take a hop through a peer. After 30 minutes a permanent substitute copies the log, and the leader still stays | The broker leads nothing, and is replaced after 30 minutes |
+| Coordinators of the offsets topic | They move at once, since they cannot bypass. A group retries one commit | They move too |
+| Producers without idempotence | Never moved, also with two replicas or before their first batch | Still moved in those two cases |
+
+B's patch is in [experiments/handover-pacing](../../experiments/handover-pacing/README.md).
+
+**Rule.** The ISR may hold the leader and one follower of its slot. Every count is of slots, so elections did not change: they already counted a slot once.
+The controller removes one of the two when another broker leads, and the substitute when the leader is healthy. Admission needs cluster version 5.
+`spec/` has the checks `leader-slot...`, and a counterexample each for a commit and a confirmation that count both, and for a missing removal.
+In the simulator, `StableLeaderChecker` now covers every topic but the offsets topic. 850 seeds passed during the work, 390 of them with a slow disk throughout.
+
+- With A, a second degraded disk must stay in the ISR if no substitute has joined, since the leader's may be the worse one. The bypass relies on that follower while the leader's WAL is stalled.
+  Always preferring the disk that was degraded later failed `WalBypassTest.leaderStoresBatchesAgainOnceAFollowerCannot`.
+- One timer stays. A leader moves if a healthy replica cannot join for 15 s, because a snapshot of evicted producers may wait for its disk. So the deferral and `UnsequencedProducers` stay too.
+
+## Smaller changes
+
+Each row compares single runs on the 20 cores, where seconds without an event reached 49 ms.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Followers of a recovered directory subscribe over up to 4 s | Worst second 84 ms after a 28 s stall | 44 after a 25 s stall | Yes |
+| Slots return in batches of 8 per 250 ms | 73 | 43 | Yes |
+| A backfill copies the peer's tail off the heap | 9 collections for humongous objects on one broker | 0 | Yes |
+| Substitutes open evenly instead of in doubling steps | 52, 41 | 56, 67 | No |
+
+The compiler's threads also moved to the [idle scheduling class](leader-move-latency.md). The next table includes that, and does not separate it.
+
+## Result
+
+An idle 32-core machine ran `09547091` and `2520430a` alternately, with data in memory. No run had a violation; none had the final read-back. The CPUs waited 11 and 59 s for the host in the first pair, and at most 4 s later.
+
+```sh
+bin/runflat bench run --cpus 0-31 --dir /dev/shm --skip-read-back --group-members 2 --jvm-option=-XX:MaxRAM=4g \
+  --node-property storage.memory.bytes=1073741824 --node-property balancer.mode=off --warm-up 22s \
+  --brokers 6 --partitions 600 --rate 60000 --duration 38s --fault stall,node=4,at=4s,for=2s --fault stall,node=1,at=10s,for=7s
+```
+
+| p99 in ms | Partitions | Before | After |
+|---|---|---|---|
+| No fault | All | 34, 12, 12 | 15, 13, 12 |
+| A stall of 2 s | Led | 21, 14, 17 | 17, 18, 14 |
+| The second after it | Led | 24, 14, 13 | 18, 14, 15 |
+| A stall of 7 s | Led | 98, 141, 71 | **18, 16, 15** |
+| | Followed | 74, 53, 34 | 17, 16, 15 |
+| | Other | 95, 47, 34 | 16, 15, 14 |
+| | All, in the worst second | 214, 203, 95 | 24, 25, 26 |
+| Its recovery | Led | 19, 13, 13 | 19, 16, 18 |
+| | All, in the worst second | 64, 23, 27 | **126, 65, 125** |
+
+The second after a 2 s stall was at most 1.2 times the p99 without a fault in both versions, so the suspected regression there did not show.
+The new version's runs then continued with one further fault each:
+
+| Fault | p99: led, followed, other | Worst second | The same in the recovery | No fault |
+|---|---|---|---|---|
+| A stall of 60 s | 14, 17, 17 | 59 | 58, 18, 18; **262** | 15 |
+| A second disk stalls for 2 s meanwhile | 15, 16, 15 | 16 | 18, 19, 20; 18 | 15 |
+| 5 MiB/s for 25 s | 13, 12, 12 | 39 | 17, 11, 11; 25 | 13 |
+| 3 brokers at 75,000/s: 2 s | 15, 15 | 16 | 14, 13; 13 | 12 |
+| The same: 7 s | 16, 14 | 33 | 18, 17; 37 | 12 |
+| The same: 15 s | 12, 12 | 21 | 18, 15; 28 | 12 |
+
+**The target is met during the stalls, except for one second of 59 ms. The recovery on six brokers misses it**: the led partitions wait 100 to 250 ms once, when the directory becomes healthy.

@@ -75,11 +75,18 @@ class DiskOperationsIT {
         List<Integer> unaffected = listPartitionsIn(healthyDirectory);
         assertThat(unaffected).hasSize(PARTITION_COUNT / 2);
 
-        for (String fault : List.of("stall-all", "io-error")) {
-            cluster.writeFaults(1, Map.of("disk", fault, "disk.directory", faultyDirectory.toString()));
-            waitUntilBrokerOneServesOnly(unaffected);
-            first.appendValues(100, 100);
-        }
+        cluster.writeFaults(1, Map.of("disk", "stall-all", "disk.directory", faultyDirectory.toString()));
+        assertThat(Waits.waitUntil(
+                        JavaClients.TIMEOUT, () -> cluster.readLog(1).contains(faultyDirectory + " is degraded")))
+                .as("the stalled directory is degraded")
+                .isTrue();
+        first.appendValues(100, 100);
+        // The leaders on a slow disk stay, and commit on their followers.
+        waitUntilBrokerOneServesOnly(IntStream.range(0, PARTITION_COUNT).boxed().toList());
+
+        cluster.writeFaults(1, Map.of("disk", "io-error", "disk.directory", faultyDirectory.toString()));
+        waitUntilBrokerOneServesOnly(unaffected);
+        first.appendValues(100, 100);
         assertThat(commands.runCommand(3, "cluster", "status").toString()).contains("\"FAILED\"");
         assertThat(commands.runCommand(3, "broker", "check-restart", 2).getAsJsonArray("blockingPartitions"))
                 .isNotEmpty();
