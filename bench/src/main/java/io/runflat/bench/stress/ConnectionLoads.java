@@ -127,12 +127,14 @@ final class ConnectionLoads {
         context.addRequestLoops(context.scaleCount(24), _ -> fetch);
     }
 
-    /** The records that wait for the disk fill {@code storage.memory.bytes}, and then the request pools. */
+    /** The records that wait for the disk fill {@code storage.memory.bytes}, and then the request pools. Each connection writes once. */
     static void addDiskStall(StressContext context) {
-        addProducers(
-                context,
-                context.scaleCount(context.readTargetSetting("storage.memory.bytes") / 4_000_000),
-                encodeProduce(context, 8, 900_000));
+        byte[] request = encodeProduce(context, 8, 900_000);
+        int connectionCount = context.scaleCount(context.readTargetSetting("storage.memory.bytes") / 4_000_000);
+        context.addTargetConnections(connectionCount, connection -> {
+            connection.exchangeFrames(request);
+            context.waitUntilStopped(Duration.ofDays(1));
+        });
         context.addAdminLoop(() -> {
             context.getCluster().writeFaults(StressContext.TARGET_BROKER_ID, Map.of("disk", "stall-writes"));
             context.waitUntilStopped(Duration.ofSeconds(12));

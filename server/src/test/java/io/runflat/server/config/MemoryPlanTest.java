@@ -3,6 +3,11 @@ package io.runflat.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.kafka.config.KafkaServerConfig;
+import io.runflat.groups.model.GroupConfig;
+import io.runflat.kafka.memory.ClientMemory;
+import io.runflat.kafka.memory.ClientMemory.Pool;
+import java.util.EnumSet;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -87,6 +92,22 @@ final class MemoryPlanTest {
         parseConfig(new Machine(2, 1024 * MIB, MAX_OPEN_FILE_COUNT));
 
         assertThat(warnings).singleElement().asString().contains("but it has 1024 MiB");
+    }
+
+    /** Counts only the client pools, groups and transactions. Replicas, metadata and producers take over half too. */
+    @Test
+    @ExpectedToFail(value = "heap-limits-exceed-the-heap-together", withExceptions = AssertionError.class)
+    void heapLimitsFitTheHeapTogether() {
+        Machine machine = new Machine(2, 1024 * MIB, MAX_OPEN_FILE_COUNT);
+        NodeConfig config = parseConfig(machine);
+        GroupConfig groups = config.createBrokerNodeConfig().groups();
+        long poolBytes = EnumSet.range(Pool.PRODUCE_HEAP, Pool.METADATA_CACHE).stream()
+                .mapToLong(pool ->
+                        ClientMemory.computeLimitBytes(pool, config.createKafkaServerConfig(), machine.heapBytes()))
+                .sum();
+
+        assertThat(poolBytes + groups.memoryBytes() + groups.transactions().memoryBytes())
+                .isLessThan(machine.heapBytes() / 2);
     }
 
     /** Adds the bounds of docs/reference/limits.md, from the configuration that each module receives. */
