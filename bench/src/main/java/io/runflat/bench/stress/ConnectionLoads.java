@@ -127,7 +127,10 @@ final class ConnectionLoads {
         context.addRequestLoops(context.scaleCount(24), _ -> fetch);
     }
 
-    /** The records that wait for the disk fill {@code storage.memory.bytes}, and then the request pools. Each connection writes once. */
+    /**
+     * The records that wait for the disk fill {@code storage.memory.bytes}, and then the request pools. Each connection
+     * writes once.
+     */
     static void addDiskStall(StressContext context) {
         byte[] request = encodeProduce(context, 8, 900_000);
         int connectionCount = context.scaleCount(context.readTargetSetting("storage.memory.bytes") / 4_000_000);

@@ -2,13 +2,12 @@ package io.runflat.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.groups.model.GroupConfig;
+import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.kafka.memory.ClientMemory;
 import io.runflat.kafka.memory.ClientMemory.Pool;
-import java.util.EnumSet;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class MemoryPlanTest {
     private static final long MIB = 1L << 20;
