@@ -67,6 +67,9 @@ After more than 100 ms, history 1 is outside the promise, and storing y first is
 
 The upgrade's exception had been widened to 0.4.0 without a failing case. `HandoverBarrierTest.brokersOfProtocolVersion4KeepTheOrder` covers a handover at that protocol version, and a tester's rolling upgrade with three libraries had no reordering or duplicate. Only the promise about faults is new, and needs 0.5.0.
 
+Three further upgrades on busy cores had two reordered records, both of an intermittent kafka-python producer. Two rolling restarts of 0.4.0 alone had three such producers with reordered records.
+In each case with a client log, the idle producer had not noticed that the stopped broker had closed its connection. It wrote several batches to it, got a reset, and retried them. No broker had seen those batches, so this is the limit of a broken connection, whose row now names it.
+
 The exception for 0.3.0 is that of release 0.4.0, and stays. A former leader of 0.3.0 fails an appended batch with `NOT_LEADER_OR_FOLLOWER`, which librdkafka retries even with `retries=0`, and no later release can change that.
 The other direction would need that release's forwarding again, whose identical batches got the wrong offset. It would serve only one half of an upgrade that skips a release, so it was not built.
 
