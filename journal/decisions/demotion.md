@@ -117,12 +117,13 @@ bin/runflat bench run --controllers 1 --payload json --skip-read-back --groups 1
   --fault slow-cpu,node=1,at=1s,for=12s --fault slow-cpu,node=4,at=13s,for=12s --fault slow-cpu,node=2,at=25s,for=12s --fault slow-cpu,node=5,at=37s,for=12s
 ```
 
-Cells are the seconds whose p99 was above 50 ms, in one run each. Other seconds had 8 to 18 ms.
+Cells are the seconds whose p99 was above 50 ms, in one run each. Nearly all others had 8 to 18 ms.
 
 | Version | First fault | Second | Third | Fourth |
 |---|---|---|---|---|
 | Tokens | 4 | 3 | 12 | 12 |
 | Without the floor and the round trips | 3 | 3 | 4 | 3 |
+| **Now** | 3 | 3 | 3 | 3 |
 
 ### Cost
 
