@@ -6,8 +6,7 @@ Developers and testers, who are models, saw or suspected these. None has a confi
 |---|---|
 | Transactions | An aborted transaction of 20 MB delayed its partition for 14 s behind another partition's backlog, against 6.7 s when committed |
 | | Untested on real processes: forced elections, corruption, power loss, the expiry of transactional IDs, Sarama. Simulated clients reuse no sequence |
-| Tiered storage | Tiered `FORCED_ELECTIONS` seed 3154 failed on `58cb6212`, apparently like [seed 30](replaced-isr-in-the-deletion-checker.md) |
-| | Untested on real processes: power loss, an accepted loss of metadata, lost ranges during an upload, summaries of aborts over evicted records, a broker without store settings |
+| Tiered storage | Untested on real processes: power loss, an accepted loss of metadata, lost ranges during an upload, summaries of aborts over evicted records, a broker without store settings |
 | Balancer | The simulator rarely relieves a directory: 100 seeds of `BALANCING` had 2 such moves |
 | | Cancelling a reassignment during a replica's return still finishes the unwanted copy |
 | Restore | Untested on real processes: the catalog after an accepted loss of metadata, TLS, SASL and damaged objects |
@@ -29,5 +28,7 @@ Developers and testers, who are models, saw or suspected these. None has a confi
 
 All testers were models. Each of these was seen without a case that repeats it.
 
-- A broker reported and repaired three corrupt ranges during a sort, after power losses but without injected corruption. Six further runs did not repeat it. Suspects are `CopyFileWriter`, `SegmentScanner`'s `keptBytes` and the harness.
-- By reading: the release of a quarantine does not notice the later loss of a verified peer, and a pass may rewrite a segment that exceeds the free space of a directory that is not yet full.
+- A broker reported and repaired three corrupt ranges during a sort, after power losses but without injected corruption. Six further runs did not repeat it. The harness remains a suspect.
+  A later reading found no cause in `CopyFileWriter`, `SharedFileWindow`, `SegmentScanner`'s `keptBytes`, `ExtentQueries`, `SegmentVerifier` or the WAL's batch locations.
+  The reports came 38 s after the directory had become healthy, which also resumes the scrub. Two ranges had 132 KB, about one index interval, which suggests a failed scan of the segment file rather than of a reference.
+- By reading: a pass may rewrite a segment that exceeds the free space of a directory that is not yet full.
