@@ -46,7 +46,7 @@ On four shared cores, one broker, against 0.4.0. The first four rows are single 
 | Replay of 1,500 MiB in 300 partitions, MiB/s, and the tail's p99 meanwhile | 194, 39 ms | 242, 45 ms |
 | The same with `max.partition.fetch.bytes` of 64 KiB | 168 and 132, 31 and 35 ms | 115, 114 and 128, 37 and 37 ms |
 
-The loss with 64 KiB was not traced.
+[replay-throughput](replay-throughput.md#small-fetches) traces the loss with 64 KiB.
 
 ## Wrong guesses
 

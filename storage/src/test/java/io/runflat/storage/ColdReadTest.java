@@ -30,6 +30,7 @@ class ColdReadTest {
         final PartitionLog log;
         long offset;
         long deliveredBytes;
+        int demandBytes = DEMAND_BYTES;
         PendingRead read = new PendingRead(false);
 
         Client(PartitionLog log, long offset) {
@@ -38,7 +39,7 @@ class ColdReadTest {
         }
 
         ReadStatus readBatches() {
-            return log.read(offset, log.getEndOffset(), DEMAND_BYTES, true, this);
+            return log.read(offset, log.getEndOffset(), demandBytes, true, this);
         }
 
         @Override
@@ -54,7 +55,7 @@ class ColdReadTest {
 
         @Override
         public int getDemandBytes() {
-            return DEMAND_BYTES;
+            return demandBytes;
         }
 
         @Override
@@ -98,6 +99,27 @@ class ColdReadTest {
         });
 
         assertReplayReadsLittleMore(List.of(new Client(logs.getFirst(), 0)));
+    }
+
+    /** The windows of all logs fit the cache only if they are smaller than the largest read. */
+    @Test
+    void smallFetchesOfManyLogsFindTheirWindowsPrefetched() {
+        List<Client> clients = writeLogs(8, 1_000, 2_000, false).stream()
+                .map(log -> new Client(log, 0))
+                .toList();
+        clients.forEach(client -> client.demandBytes = 8_000);
+        int waitCount = 0;
+
+        for (int count = 0; count < 200; count++) {
+            for (Client client : clients) {
+                waitCount += client.readBatches() == ReadStatus.PENDING && count >= 100 ? 1 : 0;
+            }
+            storage.scheduler.runForMs(50);
+        }
+
+        assertThat(waitCount).isZero();
+        assertThat(clients).allMatch(client -> client.deliveredBytes > 1_000_000);
+        assertThat(diskReadBytes.get()).isLessThan(clients.stream().mapToLong(client -> client.deliveredBytes).sum() * 3 / 2);
     }
 
     @Test

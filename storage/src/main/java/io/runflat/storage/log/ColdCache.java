@@ -69,6 +69,7 @@ final class ColdCache {
     private final SequencedMap<CursorKey, Cursor> cursors = new LinkedHashMap<>();
     private long usedBytes;
     private long protectedBytes;
+    private long consumedBytes;
     private long tickTimeMs;
 
     ColdCache(DirectoryServices services, EventLoop loop, long capacityBytes) {
@@ -110,12 +111,10 @@ final class ColdCache {
         return Math.clamp(shareBytes, maxBytes / 64, maxBytes);
     }
 
-    /** Returns whether a client's next window would fit beside all that are unread, and would delay no other read. */
-    boolean allowsClientPrefetch() {
-        long windowCount = protectedWindows.size() + activeWindows.size() + queue.getActiveCount() + 1L;
+    /** Returns whether a client's next window of {@code sizeBytes} would fit beside all that are unread or expected. */
+    boolean allowsClientPrefetch(int sizeBytes) {
         return allowsClientReadAhead()
-                && queue.getQueuedCount() == 0
-                && windowCount * services.context().config().segments().ioBytes() <= capacityBytes / 2;
+                && usedBytes - consumedBytes + queue.getExpectedBytes() + sizeBytes <= capacityBytes / 4 * 3;
     }
 
     @Nullable
@@ -154,15 +153,15 @@ final class ColdCache {
             window.unreadBytes = remainingBytes;
         }
         endProtection(window);
-        (remainingBytes == 0 ? activeWindows : consumedWindows).remove(window);
+        removeFromOrder(window);
+        consumedBytes += remainingBytes == 0 ? window.chunk.getCapacityBytes() : 0;
         (remainingBytes == 0 ? consumedWindows : activeWindows).addLast(window);
         window.lastUseMs = tickTimeMs;
     }
 
     void removeWindow(Window window) {
         endProtection(window);
-        activeWindows.remove(window);
-        consumedWindows.remove(window);
+        removeFromOrder(window);
         usedBytes -= window.chunk.getCapacityBytes();
         credit.recordWaste(window.unreadBytes);
         window.onRemoved.accept(window);
@@ -187,6 +186,14 @@ final class ColdCache {
     private void expireWindows(SequencedSet<Window> windows) {
         while (!windows.isEmpty() && tickTimeMs - windows.getFirst().lastUseMs > WINDOW_TIMEOUT_MS) {
             removeWindow(windows.getFirst());
+        }
+    }
+
+    private void removeFromOrder(Window window) {
+        if (consumedWindows.remove(window)) {
+            consumedBytes -= window.chunk.getCapacityBytes();
+        } else {
+            activeWindows.remove(window);
         }
     }
 

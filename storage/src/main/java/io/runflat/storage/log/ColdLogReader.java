@@ -11,6 +11,7 @@ import io.runflat.storage.ReadStatus;
 import io.runflat.storage.io.BackgroundBudget;
 import io.runflat.storage.log.ColdCache.Cursor;
 import io.runflat.storage.log.ColdCache.Window;
+import io.runflat.storage.log.ColdReadQueue.Priority;
 import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.segment.Extent;
 import io.runflat.storage.segment.ReadResult;
@@ -67,13 +68,16 @@ final class ColdLogReader {
         long nextOffset = chunk.getEndOffset();
         boolean isForClient = !requester.equals(ReadRequester.INTERNAL);
         if (endPosition > chunk.getSizeBytes() / 2
-                && (!isForClient || cache.allowsClientPrefetch())
                 && log.state.tail.findChunk(nextOffset) == null
                 && findChunk(nextOffset) == null
                 && !loadsByOffset.containsKey(nextOffset)) {
             Extent extent = log.state.extents.findExtent(nextOffset);
-            if (extent != null && checkOffset(extent, nextOffset) == null && !hasReachedDegradedLimit()) {
-                startLoad(extent, nextOffset, cache.getReadAheadBytes(isForClient), isForClient, PendingRead.INTERNAL);
+            int sizeBytes = cache.getReadAheadBytes(isForClient);
+            if (extent != null
+                    && (!isForClient || cache.allowsClientPrefetch(Math.max(sizeBytes, extent.segment().maxBatchBytes())))
+                    && checkOffset(extent, nextOffset) == null
+                    && !hasReachedDegradedLimit()) {
+                startLoad(extent, nextOffset, sizeBytes, isForClient ? Priority.PREFETCH : Priority.URGENT, PendingRead.INTERNAL);
             }
         }
     }
@@ -99,17 +103,16 @@ final class ColdLogReader {
         if (read == null) {
             return ReadStatus.PENDING;
         }
+        Priority priority = read.isInternal() || read.isRepeated() ? Priority.URGENT : Priority.NORMAL;
         Load load = loadsByOffset.get(offset);
         if (load != null) {
             load.waiters.addRead(read);
-            if (read.isInternal() || read.isRepeated()) {
-                cache.getQueue().markUrgent(load);
-            }
+            cache.getQueue().raisePriority(load, priority);
         } else if (hasReachedDegradedLimit() || !(read.isInternal() || cache.canQueueClientRead(read.isRepeated()))) {
             read.endWait(PendingRead.State.FAILED);
         } else {
             int sizeBytes = Math.max(demandBytes, cache.getReadAheadBytes(!read.isInternal()));
-            startLoad(extent, offset, sizeBytes, !read.isInternal(), read);
+            startLoad(extent, offset, sizeBytes, priority, read);
         }
         return ReadStatus.PENDING;
     }
@@ -129,7 +132,8 @@ final class ColdLogReader {
      * Keeping pace with the log's growth is live traffic, so every sequential reader catches up: only the rest of a
      * read is charged to the background budget. Its cursor records up to which tail position the growth was deducted.
      */
-    private void startLoad(Extent extent, long offset, int sizeBytes, boolean isForClient, PendingRead read) {
+    private void startLoad(Extent extent, long offset, int sizeBytes, Priority priority, PendingRead read) {
+        boolean isForClient = priority == Priority.PREFETCH || !read.isInternal();
         CodeProbes.recordHit("storage.cold_read");
         Segment segment = extent.segment();
         Cursor cursor = cache.findCursor(segment.partitionId(), offset);
@@ -151,7 +155,7 @@ final class ColdLogReader {
             loadsByOffset = new HashMap<>();
         }
         loadsByOffset.put(offset, load);
-        cache.getQueue().addQuery(load, !isForClient || read.isRepeated());
+        cache.getQueue().addQuery(load, priority);
     }
 
     /** Reports corruption to the listener. The result is {@code Unavailable} if the extent was removed meanwhile. */
@@ -164,7 +168,7 @@ final class ColdLogReader {
                 callback.accept(result);
             }
         };
-        cache.getQueue().addQuery(lookup, /* isUrgent= */ true);
+        cache.getQueue().addQuery(lookup, Priority.URGENT);
     }
 
     /** Removes the windows that have offsets in the range. */

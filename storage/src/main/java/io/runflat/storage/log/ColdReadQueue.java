@@ -16,6 +16,14 @@ final class ColdReadQueue {
     /** For the queries that the budget paces, and again for those that it does not. */
     private static final int SLOT_COUNT = 4;
 
+    enum Priority {
+        /** For the broker's own readers, and for a client's repeated read. */
+        URGENT,
+        NORMAL,
+        /** No client waits for it yet. */
+        PREFETCH
+    }
+
     interface Query {
         /** The charge to the background budget. A query without a positive cost does not wait for those with one. */
         long getCostBytes();
@@ -34,19 +42,45 @@ final class ColdReadQueue {
         void startQuery(Runnable onEnd);
     }
 
-    /** Urgent and other queries take turns, so that neither the broker's readers nor clients starve. */
+    /** Urgent and other queries take turns, so that neither the broker's readers nor clients starve. Prefetches follow both. */
     private final class Lane {
         final SequencedSet<Query> urgentQueries = new LinkedHashSet<>();
         final SequencedSet<Query> otherQueries = new LinkedHashSet<>();
+        final SequencedSet<Query> prefetches = new LinkedHashSet<>();
         int activeCount;
         boolean prefersUrgent;
 
         void startQueries() {
             while (activeCount < SLOT_COUNT
                     && (tryStartFirst(prefersUrgent ? urgentQueries : otherQueries)
-                            || tryStartFirst(prefersUrgent ? otherQueries : urgentQueries))) {
+                            || tryStartFirst(prefersUrgent ? otherQueries : urgentQueries)
+                            || tryStartFirst(prefetches))) {
                 prefersUrgent = !prefersUrgent;
             }
+        }
+
+        void addQuery(Query query, Priority priority) {
+            switch (priority) {
+                case URGENT -> urgentQueries.add(query);
+                case NORMAL -> otherQueries.add(query);
+                case PREFETCH -> {
+                    prefetches.add(query);
+                    prefetchBytes += query.getReservedBytes();
+                }
+            }
+        }
+
+        /** Returns whether {@code query} was queued. */
+        boolean removeQuery(Query query) {
+            if (prefetches.remove(query)) {
+                prefetchBytes -= query.getReservedBytes();
+                return true;
+            }
+            return otherQueries.remove(query) || urgentQueries.remove(query);
+        }
+
+        int getQueuedCount() {
+            return urgentQueries.size() + otherQueries.size() + prefetches.size();
         }
 
         private boolean tryStartFirst(SequencedSet<Query> queries) {
@@ -55,14 +89,14 @@ final class ColdReadQueue {
             }
             Query query = queries.getFirst();
             if (query.tryCancel()) {
-                queries.removeFirst();
+                removeQuery(query);
                 return true;
             }
             long queryBytes = query.getReservedBytes();
             if (queryBytes > 0 && reservedBytes >= freeBytes.getAsLong()) {
                 return false;
             }
-            queries.removeFirst();
+            removeQuery(query);
             activeCount++;
             reservedBytes += queryBytes;
             Runnable onEnd = () -> {
@@ -86,6 +120,7 @@ final class ColdReadQueue {
     private final Lane pacedLane = new Lane();
     private final Lane freeLane = new Lane();
     private long reservedBytes;
+    private long prefetchBytes;
 
     /** A query with a reservation starts only while the reservations are below {@code freeBytes}. */
     ColdReadQueue(BackgroundBudget budget, EventLoop loop, LongSupplier freeBytes) {
@@ -95,27 +130,29 @@ final class ColdReadQueue {
     }
 
     int getQueuedCount() {
-        return pacedLane.urgentQueries.size()
-                + pacedLane.otherQueries.size()
-                + freeLane.urgentQueries.size()
-                + freeLane.otherQueries.size();
+        return pacedLane.getQueuedCount() + freeLane.getQueuedCount();
+    }
+
+    /** The cache space that the running queries and the queued prefetches need. */
+    long getExpectedBytes() {
+        return reservedBytes + prefetchBytes;
     }
 
     int getActiveCount() {
         return pacedLane.activeCount + freeLane.activeCount;
     }
 
-    void addQuery(Query query, boolean isUrgent) {
-        Lane lane = getLane(query);
-        (isUrgent ? lane.urgentQueries : lane.otherQueries).add(query);
+    void addQuery(Query query, Priority priority) {
+        getLane(query).addQuery(query, priority);
         startQueries();
     }
 
-    /** Has no effect on a query that has started. */
-    void markUrgent(Query query) {
+    /** Has no effect on a query that has started, or that has at least {@code priority}. */
+    void raisePriority(Query query, Priority priority) {
         Lane lane = getLane(query);
-        if (lane.otherQueries.remove(query)) {
-            lane.urgentQueries.add(query);
+        if (lane.prefetches.contains(query) || (priority == Priority.URGENT && lane.otherQueries.contains(query))) {
+            lane.removeQuery(query);
+            lane.addQuery(query, priority);
         }
     }
 
