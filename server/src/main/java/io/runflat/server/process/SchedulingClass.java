@@ -41,6 +41,9 @@ enum SchedulingClass {
 
     /** Returns false if the kernel refuses, or the thread has ended. */
     boolean applyToThread(int threadId) {
+        if (this == IDLE && !IoPriority.setExplicitPriority(threadId)) {
+            return false;
+        }
         try {
             return (int) SET_SCHEDULER.invokeExact(threadId, policy, PARAMETERS) == 0;
         } catch (Throwable e) {

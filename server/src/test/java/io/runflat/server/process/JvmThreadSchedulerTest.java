@@ -107,6 +107,17 @@ class JvmThreadSchedulerTest {
     }
 
     @Test
+    void onlyTheReadThreadsOfADirectoryEnterTheIdleClass() throws IOException {
+        writeThread(20, "disk-10-read-1", 0);
+        writeThread(21, "disk-10-wal", 0);
+        writeThread(22, "disk-0-backgrou", 0);
+
+        runIntervals(5, 10, 0);
+
+        assertThat(classes).containsEntry(20, IDLE).doesNotContainKeys(21, 22);
+    }
+
+    @Test
     void threadThatEndsDuringASampleIsIgnored() throws IOException {
         Files.createDirectory(root.resolve("self/task/20"));
 
