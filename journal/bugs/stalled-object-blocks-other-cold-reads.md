@@ -12,3 +12,5 @@ The limit keeps the reads of a source that is only slow from growing without bou
 **Test.** `FetchProgressTest.stalledReadsDoNotBlockOtherPartitionsOfTheirSource`, and `stalledSourceGetsABoundedNumberOfReads` for the limit.
 
 **Cost.** A session may have eight more reads per shard and source while that source is slow. More than eight stalled objects still block the others until their timeouts.
+
+**Rerun.** The tester's script completed 11 of 12 partitions in 5 of 6 runs. The other, at a load average of 70, completed none within its 14 s and was not traced. The build before the fix also had one such run.

@@ -119,7 +119,12 @@ class ColdReadTest {
 
         assertThat(waitCount).isZero();
         assertThat(clients).allMatch(client -> client.deliveredBytes > 1_000_000);
-        assertThat(diskReadBytes.get()).isLessThan(clients.stream().mapToLong(client -> client.deliveredBytes).sum() * 3 / 2);
+        assertThat(diskReadBytes.get())
+                .isLessThan(clients.stream()
+                                .mapToLong(client -> client.deliveredBytes)
+                                .sum()
+                        * 3
+                        / 2);
     }
 
     @Test

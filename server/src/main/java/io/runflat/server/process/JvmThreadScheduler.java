@@ -17,11 +17,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the JVM's compiler and marking threads, and the directories' read threads, in the idle scheduling class while {@link IdleClassPolicy} allows it.
+ * Keeps the JVM's compiler and marking threads, and the directories' read threads, in the idle scheduling class while
+ * {@link IdleClassPolicy} allows it.
  *
  * <p>A stop, a return or a fault runs rare code on every broker at once, and its compilation takes a core of each. The
  * kernel then queues the event loops on the remaining cores, whatever the nice value, whereas it treats a core that
- * runs an idle-class thread as free. A replay's reads would do the same. See journal/decisions/leader-move-latency.md and replay-throughput.md. Used by one thread.
+ * runs an idle-class thread as free. A replay's reads would do the same. See journal/decisions/leader-move-latency.md
+ * and replay-throughput.md. Used by one thread.
  */
 public final class JvmThreadScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(JvmThreadScheduler.class);

@@ -15,10 +15,13 @@ class SchedulingClassTest {
     @Test
     void threadInTheIdleClassKeepsBestEffortIo() throws Exception {
         FutureTask<String> task = new FutureTask<>(() -> {
-            String threadId = Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName().toString();
+            String threadId = Files.readSymbolicLink(Path.of("/proc/thread-self"))
+                    .getFileName()
+                    .toString();
             // A child process would inherit the idle class, so the shell starts first and waits for its input to end.
             Process process = new ProcessBuilder("sh", "-c", "cat; ionice -p " + threadId).start();
-            assertThat(SchedulingClass.IDLE.applyToThread(Integer.parseInt(threadId))).isTrue();
+            assertThat(SchedulingClass.IDLE.applyToThread(Integer.parseInt(threadId)))
+                    .isTrue();
             process.getOutputStream().close();
             return new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         });

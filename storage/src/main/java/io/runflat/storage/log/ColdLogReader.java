@@ -74,10 +74,17 @@ final class ColdLogReader {
             Extent extent = log.state.extents.findExtent(nextOffset);
             int sizeBytes = cache.getReadAheadBytes(isForClient);
             if (extent != null
-                    && (!isForClient || cache.allowsClientPrefetch(Math.max(sizeBytes, extent.segment().maxBatchBytes())))
+                    && (!isForClient
+                            || cache.allowsClientPrefetch(
+                                    Math.max(sizeBytes, extent.segment().maxBatchBytes())))
                     && checkOffset(extent, nextOffset) == null
                     && !hasReachedDegradedLimit()) {
-                startLoad(extent, nextOffset, sizeBytes, isForClient ? Priority.PREFETCH : Priority.URGENT, PendingRead.INTERNAL);
+                startLoad(
+                        extent,
+                        nextOffset,
+                        sizeBytes,
+                        isForClient ? Priority.PREFETCH : Priority.URGENT,
+                        PendingRead.INTERNAL);
             }
         }
     }

@@ -42,7 +42,10 @@ final class ColdReadQueue {
         void startQuery(Runnable onEnd);
     }
 
-    /** Urgent and other queries take turns, so that neither the broker's readers nor clients starve. Prefetches follow both. */
+    /**
+     * Urgent and other queries take turns, so that neither the broker's readers nor clients starve. Prefetches follow
+     * both.
+     */
     private final class Lane {
         final SequencedSet<Query> urgentQueries = new LinkedHashSet<>();
         final SequencedSet<Query> otherQueries = new LinkedHashSet<>();
