@@ -7,7 +7,7 @@ Every release had a load that ended a broker. The suite had no load for the requ
 ## Design
 
 It has 18 more loads, `--pairs`, `--restart` and `--enforce-memory`. Without root, a broker gets the JVM's limits for its size, and the suite samples its anonymous resident memory every 100 ms.
-All 630 pairs would take about 9 hours, so most runs applied several loads at once.
+All 595 pairs would take about 9 hours, so most runs applied several loads at once.
 
 ## Runs
 
@@ -22,10 +22,15 @@ Each row is one run at the full scale, with `--restart --enforce-memory`. The 1 
 | 1 GiB | `group-state+max-acls+aborts`, before both fixes | 2.3 s | 595 MiB |
 | 1 GiB | `max-connections+rejections+admin-requests`, before both fixes | 20.4 s | 578 MiB |
 | 1 GiB | `producer-ids+transactions+group-state+max-topics+max-connections` | 17.4 s | 662 MiB |
+| 1 GiB | `disk-stall+produce-burst` | 6.1 s | 494 MiB |
+| 1 GiB | `max-batches+unread-fetches` | 1.5 s | 544 MiB |
+| 1 GiB | `max-requests+slow-frames` | 0.8 s | 557 MiB |
 | 8 GiB | `produce-burst+stalled-frames+max-requests+max-batches+unread-fetches` | 0.3 s | 3,500 MiB |
 | 8 GiB | `producer-ids+transactions+aborts+group-state+max-topics+max-acls+rejections+max-connections` | 15.3 s | 3,333 MiB |
 
 The rows with `max-connections` probably show the pacing of new connections: after a restart, the checked client reconnects behind thousands of others. That was not traced.
+The first six pairs of `--pairs 12 --seed 1` also passed with 1 GiB and restarts, without a cgroup. No other pairs were run, and most loads were not run alone.
+The seeded part in `StressIT` took 31 s on two cores.
 The 8 GiB runs lasted 36 s, so they need not have reached the limits of groups, transactions and metadata.
 
 ## Findings
