@@ -264,3 +264,4 @@ So a replay does delay the tail consumers when it has machines of its own.
 In order of the measured effect: the slowest brokers must get the tokens; a late broker's replay must yield; a long stall must not move leaders at once; and the brokers must send fewer packets.
 
 **A mistake in the method.** One comparison of variants created its topics while brokers were still registering, so they received 22 to 151 MB/s instead of 84. It was discarded.
+Does the adaptive form of the best variant keep its gain there, against its parent commit?
