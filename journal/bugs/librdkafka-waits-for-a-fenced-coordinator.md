@@ -39,3 +39,5 @@ Copiers that abort after that error had 33 closes and no hang in five more round
 | Closes a connection that stays unused, if it was opened in the 2 s after the first handshake that follows a coordinator's move, while a broker is fenced | 0, 0 and 0. The slowest commit took 7.9 s |
 
 The last one is chosen, and `MetadataRefreshTriggerTest.closesAnUnusedConnectionOnceAfterAFailover` tests it. An idle librdkafka client can pay one reconnect per failover.
+
+**The test's copier.** `TransactionsIT` failed once more, on that `_DESTROY_BROKER`. Its copier exited on an error that librdkafka marks as abortable, so the test was wrong. It now aborts and repeats after that error alone, and its checks are unchanged.
