@@ -73,7 +73,14 @@ The hosts improved during the run, and the first row always followed the last on
 | `ConnectionFetcher` | After a small response that reached the log end, the next one is four intervals later. A client that waits for each record's commit is slower than that anyway |
 | `WalWriter` | Commits start 1 ms apart at any load |
 
-**This adaptive form, with all parts together, was not timed on the fleet before it was merged.** One run of each version on 20 pinned cores of a shared 32-core machine had three periods of 4 s. Its cores were the limit, and not its network.
+On twelve brokers with the same clients, this form and its parent commit ran for 40 s each, in the order before, now, now, before. No run had a violation. The brokers' samples were lost, so there are no packet counts.
+
+| Two runs each | Median load machine: p50 | p99 | Worst load machine: p99 |
+|---|---|---|---|
+| Before | 36, 32 | 270, 270 | 389, 504 |
+| Now | 28, 29 | 88, 86 | 159, 483 |
+
+One run of each version on 20 pinned cores of a shared 32-core machine had three periods of 4 s. Its cores were the limit, and not its network.
 
 | Four brokers | p50 | Until acknowledged, p50 | p99 | Packets | CPU µs per message |
 |---|---|---|---|---|---|
