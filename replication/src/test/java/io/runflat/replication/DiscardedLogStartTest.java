@@ -113,6 +113,19 @@ class DiscardedLogStartTest {
         assertThat(first.readCommitted()).isEqualTo(listValues(10, 20));
     }
 
+    /** The follower's log start is above the end of the winner's log, so it replaces its log without reporting it. */
+    @Test
+    @ExpectedToFail(value = "forced-winner-serves-expired-records", withExceptions = AssertionError.class)
+    void forcedWinnerServesNoRecordThatWasReportedAsExpired() {
+        commitRange(0, 10);
+        stopThird();
+        commitRange(10, 20);
+        raiseLogStart(15);
+        forceElectionOfThird();
+
+        assertThat(third.readCommitted()).isEmpty();
+    }
+
     @Test
     void leaderAdoptsTheExpiryOfAReturningFollower() {
         commitRange(0, 10);
