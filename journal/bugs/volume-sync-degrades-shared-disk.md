@@ -9,6 +9,6 @@ A hung disk stalls those syncs, so it is still detected. A file that is written 
 
 Two simpler fixes were rejected. Always syncing each file took 16 s for 6,000 files. Only exempting the call from the stall check would hide a hung disk, and would still stop the flushes.
 
-**Test.** `VolumeSyncTest`.
+**Test.** `VolumeSyncTest`. Beside a `dd` that kept rewriting 8 GB on the same volume, the reproduction degraded all three directories before the fix, and none after it, in one run each.
 
 **Cost.** One more thread per directory, which is mostly idle. The call still makes the kernel write the other programs' pages early.

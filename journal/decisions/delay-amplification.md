@@ -45,12 +45,32 @@ The optimizing compiler takes one of the two cores for about 20 s of CPU time, a
 The less CPU time the host leaves, the longer that takes: in the last row of the first table, the compiler still ran after 40 s, and took more time than the shards.
 Code that runs for the first time starts shorter bursts of 300 to 1,000 ms, such as at the first scrape of the metrics and the first handover.
 
-| The compiler's thread | p99 ms of each run, alternating | Compilers in the bad seconds, ms |
-|---|---|---|
-| Default | 1,778; 2,572 | 559 to 806 |
-| `nice 15` | 220; 1,794 | 522 to 763 |
+The scheduling policy of the thread `C2 CompilerThread` was changed from outside, as `renice` and `chrt --idle` do. Cells are the p99 in ms of one run each, of 16 to 24 s.
 
-A lower priority did not reduce the compiler's share, so its gain may be noise.
+| Setting | Default | `nice 15` | `SCHED_IDLE` | `FreqInlineSize=100`, `MaxInlineLevel=8` |
+|---|---|---|---|---|
+| As above; the first two columns alternated | 1,778; 2,572 | 220; 1,794 | 151 | 1,044 |
+| Two clusters at once on 32 cores | 8,389 | | 196 | |
+| The same on a new machine, where writes to the tmpfs took 100 to 1,200 ms | 21,889 | | 16,908 | |
+| 20,000/s, and instead an ordinary busy process on each broker CPU | 103 | | **1,294** | |
+
+`nice` did not reduce the compiler's share. `SCHED_IDLE` halved it and removed the seconds, but **beside other busy processes it caused stalls of 1.4 s** and ISR changes.
+The longest safepoint was 58 ms, so the starved thread probably held a lock of the JVM. It is therefore not in the product, and **this delay remains**.
+Less inlining ended the delay after 5 s instead of 7 to 11, and [costs 6% of the shards' time](data-path-limits.md) for good. Not tried: a limit on the compiler's share that leaves its priority unchanged.
+
+## A saturated shared disk
+
+The final code was to run ten times at 75,000/s, and with capped disks at 100,000 and 150,000/s. To save time, two clusters of three brokers ran at once on one machine. That was a mistake, because together they exceeded its disk.
+So these runs show only what a shared disk does, and **ten good runs in a row are not shown**, nor what breaks first under a cap.
+
+| Load of each cluster | Runs | p99 of the run, s | Disk probe in the median second, ms | `wal` stage in that second, ms | Shards run |
+|---|---|---|---|---|---|
+| 75,000/s | 8 | 5.7 to 19.8 | 32 to 51 | 22 to 1,370 | 227 to 978 |
+| 100,000 and 150,000/s, capped | 1 each | 29; 38 | 35; 37 | 1,179; 1,250 | 323; 366 |
+| One cluster alone: 6 brokers, 60,000/s, five pauses | 1 | 0.073, and 0.344 in the worst second | 18 | 7 | 1,067 |
+
+The independent probe is 10 to 50 times slower than on an idle disk, and in the worst seconds the brokers wrote about 100 MB/s each, far below their cap. **Here the trace shows the disk.**
+Some brokers deferred their second write, and one directory was degraded. A disk that takes 30 ms for a small write leaves little of the 50 ms that the busiest partition allows.
 
 ## Early errors for a delay that all partitions share
 
