@@ -265,3 +265,4 @@ In order of the measured effect: the slowest brokers must get the tokens; a late
 
 **A mistake in the method.** One comparison of variants created its topics while brokers were still registering, so they received 22 to 151 MB/s instead of 84. It was discarded.
 Does the adaptive form of the best variant keep its gain there, against its parent commit?
+Last, for 60 brokers: do the new demotion rule, the pacing and the leader that stays lower the p99 against 0.4.0 on the same machines, and what does the whole job then do?
