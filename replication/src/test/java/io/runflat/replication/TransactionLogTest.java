@@ -354,9 +354,10 @@ class TransactionLogTest {
         cluster.waitForCatchUp(3);
         third.crash();
         cluster.commitIsr(1, 2);
-        // The rollback of this transaction removes the producer's state.
+        // The rollback of this transaction removes the producer's state, once the follower knows of its commit.
         appendRecord(OLD_VALUE);
-        endTransaction(true);
+        long controlOffset = endTransaction(true);
+        cluster.waitUntil(() -> second.getLog().getCommittedOffset() > controlOffset);
         first.crash();
 
         third.start();
