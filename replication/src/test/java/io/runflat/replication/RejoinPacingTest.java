@@ -38,6 +38,14 @@ class RejoinPacingTest {
     }
 
     @Test
+    void followersAlsoWaitBeforeTheMetadataShowsTheRecovery() {
+        cluster.waitUntil(() -> follower.directory.getHealth() == DirectoryHealth.HEALTHY);
+        cluster.scheduler.runForMs(200);
+
+        assertThat(countRejoinedFollowers()).isBetween(1L, PARTITION_COUNT / 2L);
+    }
+
+    @Test
     void followersDoNotWaitIfTheIsrNeedsThem() {
         cluster.getBroker(2).reportedHealth = DirectoryHealth.DEGRADED;
         recoverDirectory();

@@ -152,7 +152,8 @@ final class FollowerFlowControl {
      */
     private boolean isRejoinDelayed() {
         ShardContext shard = replica.getShard();
-        boolean isDegraded = !inIsr && replica.hasDegradedDirectory();
+        // Not the metadata's health, which changes after shouldFollow has become true.
+        boolean isDegraded = !inIsr && replica.getDirectory().getHealth() == DirectoryHealth.DEGRADED;
         if (wasDegraded && !isDegraded && !inIsr) {
             rejoinTimeMs = shard.getRejoinPacer().reserveStartMs(shard.getTimeMs());
         }
