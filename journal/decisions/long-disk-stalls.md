@@ -69,7 +69,7 @@ Each row compares single runs on the 20 cores, where seconds without an event re
 
 | Change | Before | After | Kept |
 |---|---|---|---|
-| Followers of a recovered directory subscribe over up to 4 s | Worst second 84 ms after a 28 s stall | 44 after a 25 s stall | Yes |
+| Followers of a recovered directory subscribe over up to 4 s | Worst second 120 and 84 ms | 86 and 44, with the [bug below](#the-spike-at-the-recovery) | Yes |
 | Slots return in batches of 8 per 250 ms | 73 | 43 | Yes |
 | A backfill copies the peer's tail off the heap | 9 collections for humongous objects on one broker | 0 | Yes |
 | Substitutes open evenly instead of in doubling steps | 52, 41 | 56, 67 | No |
@@ -110,4 +110,28 @@ The new version's runs then continued with one further fault each:
 | The same: 7 s | 16, 14 | 33 | 18, 17; 37 | 12 |
 | The same: 15 s | 12, 12 | 21 | 18, 15; 28 | 12 |
 
-**The target is met during the stalls, except for one second of 59 ms. The recovery on six brokers misses it**: the led partitions wait 100 to 250 ms once, when the directory becomes healthy.
+In those runs the target was met during the stalls, except for one second of 59 ms. The recovery on six brokers missed it.
+
+## The spike at the recovery
+
+The led partitions waited 100 to 250 ms once, when the directory became healthy. Both shards were then busy with the catch-up of 200 followers and the first backfill, in interpreted code.
+**The pacing of those followers had a bug.** It started when the metadata showed the recovery, whereas a follower subscribes as soon as its directory does. A tick within those 7 to 40 ms started them all.
+The pacing now uses the directory's health (`RejoinPacingTest.followersAlsoWaitBeforeTheMetadataShowsTheRecovery`).
+
+Each figure is one run on the 20 cores with a stall of 5 s, without the idle scheduling class. The variants did not alternate, and three of the first four runs had tracing.
+
+| Variant | Worst second's p99 at the recovery, ms |
+|---|---|
+| With the bug | 185, 76, 78 |
+| That, with a larger table of file descriptors, whose growth blocks a thread for 30 ms or more: a wrong guess | 152 |
+| That, with a ramp that starts eight times as slowly, which exposed the bug by gaining nothing | 144, 153 |
+| **Fixed** | **39, 40, 28** |
+
+The first fixed run also had a second of 82 ms in all classes, 2 s before the recovery; it was not traced.
+Other wrong guesses were the limit on uncommitted data and a stalled commit. Temporary log lines showed neither.
+
+## Open
+
+- The idle machine's table predates that fix. The recovery from 60 s, whose worst second was 262 ms, was not measured again, and it also ends 100 bypasses at once.
+- The first backfill links about 60 classes on the shards, because the training run of the ahead-of-time cache does not reach them.
+- No run used a real disk, and none lasted an hour.
