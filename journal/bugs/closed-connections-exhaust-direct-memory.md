@@ -12,6 +12,9 @@ Producers do that after their request timeout.
 | Leave the input in the socket, by giving Netty an empty buffer | The broker would not see the close, on which forwarding and held commits depend. A reset would make the loop spin |
 | Discard as soon as the pool is exhausted | One producer with `acks=0` that flushes and closes could then lose its own last records |
 
-**Test.** `ClosedConnectionsIT`.
+**A regression.** A tester, a model, showed that one request of 40 MiB filled that limit on a broker of 1 GiB, so an `acks=0` job of 100 KB lost 9 of its 10 records.
+Input is now discarded only if the closed connections themselves also hold twice the setting.
 
-**Cost.** Under that overload, a producer with `acks=0` that closes can lose its unread records.
+**Tests.** `ClosedConnectionsIT`, `ClosedInputAdmissionTest`.
+
+**Cost.** Under that overload, a producer with `acks=0` that closes can lose its unread records. With 1 GiB, 64 simultaneous jobs of 3 MiB lost 1.7% under the first rule, and none on 0.4.0.

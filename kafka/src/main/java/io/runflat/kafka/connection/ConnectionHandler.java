@@ -15,6 +15,7 @@ import io.runflat.kafka.codec.RequestFrameDecoder;
 import io.runflat.kafka.memory.ClientMemory.Pool;
 import io.runflat.kafka.memory.ClientMemoryBudget;
 import io.runflat.kafka.memory.MemoryWait;
+import io.runflat.kafka.memory.ClosedInputAdmission;
 import io.runflat.kafka.memory.ReadAdmission;
 import io.runflat.kafka.memory.ReadBufferAllocator;
 import io.runflat.kafka.protocol.ClientSoftware;
@@ -48,10 +49,8 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
     /** Reading pauses while this much input waits for its turn. */
     private static final int MAX_QUEUED_INPUT_BYTES = 1 << 20;
 
-    /** The input of closed connections may fill {@link Pool#REQUESTS} up to this multiple of its limit. */
-    private static final int CLOSED_INPUT_LIMIT_FACTOR = 3;
-
     private final ClientConnection connection;
+    private final ClosedInputAdmission closedInput;
     private final Channel channel;
     private final EventLoop loop;
     private final ConnectionLimits limits;
@@ -84,7 +83,6 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
 
     private boolean memoryRetryScheduled;
     private boolean turnScheduled;
-    private boolean isInputTruncated;
 
     public ConnectionHandler(
             ClientConnection connection, ApiRegistry registry, ConnectionPacer pacer, InputBarrier inputBarrier) {
@@ -103,6 +101,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
                 connection.getHeldBatches(),
                 this::hasUnreadBytes,
                 () -> loop.execute(this::onRequestAdmitted));
+        this.closedInput = new ClosedInputAdmission(limits.memory());
         this.frames = new RequestFrameDecoder(
                 channel.alloc(), limits.getBudget(Pool.REQUESTS), readAdmission::getMaxAheadBytes);
         responses.runAfterRelease(readAdmission::releaseHeldReservation);
@@ -145,7 +144,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf input = (ByteBuf) message;
-        if (connection.isClosed() || mustDiscardInput()) {
+        if (connection.isClosed() || !closedInput.tryAdmitInput(input.readableBytes(), isReadAfterClose())) {
             input.release();
             return;
         }
@@ -159,20 +158,11 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
         resumeDispatching();
     }
 
-    /**
-     * Netty reads all that a closed socket holds, even while reading is suspended. The client can get no response to
-     * the discarded requests, and none of its later ones is applied.
-     */
-    private boolean mustDiscardInput() {
-        if (!isInputTruncated
-                && limits.getBudget(Pool.REQUESTS).hasReachedMultiple(CLOSED_INPUT_LIMIT_FACTOR)
-                && !channel.config().isAutoRead()
+    /** Netty reads all that a closed socket holds, even while reading is suspended. */
+    private boolean isReadAfterClose() {
+        return !channel.config().isAutoRead()
                 && !(readAdmission.isFrameAdmitted() && frames.getMissingFrameBytes() > 0)
-                && SocketStatistics.isClosedByPeer(channel)) {
-            CodeProbes.recordHit("kafka.closed_input_discarded");
-            isInputTruncated = true;
-        }
-        return isInputTruncated;
+                && SocketStatistics.isClosedByPeer(channel);
     }
 
     @Override
@@ -524,6 +514,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter implem
                 .forEach(ScheduledTask::cancel);
         dispatcher.releaseResources();
         frames.releaseBuffers();
+        closedInput.releaseInput();
         readAdmission.releaseFrameReservation();
         responses.scheduleWrite();
     }

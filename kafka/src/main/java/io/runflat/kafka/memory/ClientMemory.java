@@ -61,6 +61,7 @@ public final class ClientMemory {
     private final Map<Pool, ClientMemoryBudget> budgets = new EnumMap<>(Pool.class);
     private final AtomicLong heldBatchBytes = new AtomicLong();
     private final AtomicLong closedConnectionBytes = new AtomicLong();
+    private final AtomicLong closedInputBytes = new AtomicLong();
     private final RequestReserve largeRequestReserve;
     private final RequestReserve smallRequestReserve;
 
@@ -102,6 +103,11 @@ public final class ClientMemory {
     /** The part of {@link Pool#REQUESTS} that is in a {@link HeldBatchMemory}. */
     AtomicLong getHeldBatchBytes() {
         return heldBatchBytes;
+    }
+
+    /** What {@link ClosedInputAdmission} has admitted for the connections that have not yet been released. */
+    AtomicLong getClosedInputBytes() {
+        return closedInputBytes;
     }
 
     /** The part of {@link Pool#REQUESTS} that closed connections retain while they wait for their quota. */
