@@ -33,7 +33,7 @@ public final class JvmThreadScheduler {
     private final ProcFileSystem proc;
     private final ObjIntConsumer<SchedulingClass> classSetter;
     private final IdleClassPolicy policy = new IdleClassPolicy();
-    private final BigInteger affinityMask;
+    private BigInteger affinityMask;
     private Map<Integer, ThreadStatus> threads = Map.of();
     private CpuTimes cpuTimes;
     private SchedulingClass currentClass = SchedulingClass.NORMAL;
@@ -73,7 +73,13 @@ public final class JvmThreadScheduler {
         CpuTimes previousTimes = cpuTimes;
         try {
             threads = readThreads(proc.listThreadIds());
-            cpuTimes = proc.readCpuTimes(affinityMask);
+            BigInteger currentMask = proc.readAffinityMask();
+            cpuTimes = proc.readCpuTimes(currentMask);
+            if (!currentMask.equals(affinityMask)) {
+                // The times of different CPUs cannot be compared, so this interval is empty.
+                affinityMask = currentMask;
+                previousTimes = cpuTimes;
+            }
         } catch (IOException e) {
             LOG.debug("Cannot read the CPU times", e);
         }

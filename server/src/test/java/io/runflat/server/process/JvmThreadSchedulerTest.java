@@ -97,6 +97,19 @@ class JvmThreadSchedulerTest {
     }
 
     @Test
+    void idleTimeOfACpuThatTheProcessHasLostIsNotSpare() throws IOException {
+        foreignTicksPerInterval = 15;
+        runIntervals(5, 20, 0);
+        assertThat(classes).containsEntry(COMPILER_ID, IDLE);
+        Files.writeString(root.resolve("self/status"), "Name:\tjava\nCpus_allowed:\t00,00000002\n");
+
+        for (int index = 0; index < 30; index++) {
+            runIntervals(1, 20, 0);
+            assertThat(classes).doesNotContainValue(IDLE);
+        }
+    }
+
+    @Test
     void newCompilerThreadGetsTheCurrentClass() throws IOException {
         runIntervals(5, 10, 0);
         writeThread(20, "C1 CompilerThre", 0);
