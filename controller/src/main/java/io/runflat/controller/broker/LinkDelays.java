@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * makes none of them an outlier. A link has the worse of its two ends' measurements.
  *
  * <p>A link's <em>delay</em> is its late time, multiplied by the round trip of the late probes in units of
- * {@link #UNIT_ROUND_TRIP_MS}. On a busy network every link is often late, and only the round trips differ much.
+ * {@link #UNIT_ROUND_TRIP_MS}. On a busy network every link is often late, and only the round trips differ much. But a
+ * pause counts in both factors and can hide a slow broker, so a difference in the late time alone suffices too.
  */
 final class LinkDelays {
     /** 3% of the window: three lost packets, or three pauses of 150 ms. */
@@ -42,11 +43,19 @@ final class LinkDelays {
     /** False during an upgrade from 0.4.0, whose links would otherwise look faster. */
     private final boolean hasRoundTrips;
 
+    /** The same comparison without round trips, or null if this is that comparison. */
+    private final @Nullable LinkDelays unweightedDelays;
+
     LinkDelays(SortedMap<Integer, HealthReport> reports) {
-        this.reports = reports;
-        this.hasRoundTrips = reports.values().stream()
+        this(reports, reports.values().stream()
                 .flatMap(report -> report.peers().stream())
-                .allMatch(peer -> peer.lateTime() == null || peer.lateTime().roundTripMs() != null);
+                .allMatch(peer -> peer.lateTime() == null || peer.lateTime().roundTripMs() != null));
+    }
+
+    private LinkDelays(SortedMap<Integer, HealthReport> reports, boolean hasRoundTrips) {
+        this.reports = reports;
+        this.hasRoundTrips = hasRoundTrips;
+        this.unweightedDelays = hasRoundTrips ? new LinkDelays(reports, /* hasRoundTrips= */ false) : null;
         Map<BrokerLink, LateTime> lateTimes = new HashMap<>();
         reports.forEach((brokerId, report) -> report.peers().forEach(peer -> {
             if (peer.lateTime() != null && !peer.unreachable() && reports.containsKey(peer.brokerId())) {
@@ -80,7 +89,8 @@ final class LinkDelays {
         }
         int delayMs = computeDelayMs(brokerId);
         int usualDelayMs = computeUsualDelayMs(brokerId);
-        if (delayMs < Math.max(MIN_LATE_MS, OUTLIER_FACTOR * usualDelayMs)) {
+        if (delayMs < Math.max(MIN_LATE_MS, OUTLIER_FACTOR * usualDelayMs)
+                && (unweightedDelays == null || unweightedDelays.findOutlier(brokerId) == null)) {
             return null;
         }
         Impairment cause = isPaused(brokerId) ? Impairment.SLOW_PROCESS : Impairment.SLOW_NETWORK;
@@ -91,7 +101,8 @@ final class LinkDelays {
 
     /** Returns whether {@code brokerId} reports, and clients would clearly gain by a move to it from {@code slowId}. */
     boolean isMuchFaster(int brokerId, int slowId) {
-        return reports.containsKey(brokerId) && OUTLIER_FACTOR * computeDelayMs(brokerId) < computeDelayMs(slowId);
+        return (reports.containsKey(brokerId) && OUTLIER_FACTOR * computeDelayMs(brokerId) < computeDelayMs(slowId))
+ || (unweightedDelays != null && unweightedDelays.isMuchFaster(brokerId, slowId));
     }
 
     /** A slower peer explains the delay of its link, so a broker between several such peers does not look slow. */

@@ -8,6 +8,7 @@ import io.runflat.control.protocol.HealthReport.Peer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,6 +43,18 @@ class LinkDelaysTest {
                 3, createReport(0))));
 
         assertThat(delays.findOutlier(1) != null).isEqualTo(isOutlier);
+    }
+
+    @Test
+    void pausesOfAPeerDoNotHideASlowBroker() {
+        LateTime slow = new LateTime(10_000, 10_000, 50);
+        LinkDelays delays = new LinkDelays(new TreeMap<>(Map.of(
+                1, createReport(0, new Peer(2, false, slow), new Peer(3, false, slow)),
+                2, createReport(0),
+                3, createReport(0, new Peer(2, false, new LateTime(1_250, 750, 500))))));
+
+        assertThat(delays.findOutlier(1)).isNotNull();
+        assertThat(delays.isMuchFaster(3, 1)).isTrue();
     }
 
     /** The first two values apply to both links of broker 1. The third link has had one late probe. */
