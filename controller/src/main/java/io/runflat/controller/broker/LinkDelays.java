@@ -47,9 +47,12 @@ final class LinkDelays {
     private final @Nullable LinkDelays unweightedDelays;
 
     LinkDelays(SortedMap<Integer, HealthReport> reports) {
-        this(reports, reports.values().stream()
-                .flatMap(report -> report.peers().stream())
-                .allMatch(peer -> peer.lateTime() == null || peer.lateTime().roundTripMs() != null));
+        this(
+                reports,
+                reports.values().stream()
+                        .flatMap(report -> report.peers().stream())
+                        .allMatch(peer ->
+                                peer.lateTime() == null || peer.lateTime().roundTripMs() != null));
     }
 
     private LinkDelays(SortedMap<Integer, HealthReport> reports, boolean hasRoundTrips) {
@@ -102,7 +105,7 @@ final class LinkDelays {
     /** Returns whether {@code brokerId} reports, and clients would clearly gain by a move to it from {@code slowId}. */
     boolean isMuchFaster(int brokerId, int slowId) {
         return (reports.containsKey(brokerId) && OUTLIER_FACTOR * computeDelayMs(brokerId) < computeDelayMs(slowId))
- || (unweightedDelays != null && unweightedDelays.isMuchFaster(brokerId, slowId));
+                || (unweightedDelays != null && unweightedDelays.isMuchFaster(brokerId, slowId));
     }
 
     /** A slower peer explains the delay of its link, so a broker between several such peers does not look slow. */

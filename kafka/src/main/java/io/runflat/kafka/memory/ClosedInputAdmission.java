@@ -6,7 +6,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bounds the input that is read from closed sockets although no pool has admitted it. Once a connection's input is
- * refused, all its later input is, so the discarded requests are a suffix. One instance per connection, used on its loop.
+ * refused, all its later input is, so the discarded requests are a suffix. One instance per connection, used on its
+ * loop.
  */
 public final class ClosedInputAdmission {
     /** Input is kept while {@link Pool#REQUESTS} is below this multiple of its limit. */

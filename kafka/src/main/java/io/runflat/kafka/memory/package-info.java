@@ -31,8 +31,8 @@
  *       Produce request waits for its quota before it uses a reserve. A request that uses one, and receives less than 2
  *       KiB or 1/16 of its rest in 2 s while others wait, closes its connection. A quarter of each reserve is for
  *       requests that are complete in their socket.
- *   <li>Unread input of a connection that its client has closed: twice {@code queued.max.request.bytes}, or more
- *       while all received bytes are below three times that. At the limit, the rest of that input is discarded.
+ *   <li>Unread input of a connection that its client has closed: twice {@code queued.max.request.bytes}, or more while
+ *       all received bytes are below three times that. At the limit, the rest of that input is discarded.
  *   <li>Batches that wait for an append: half of {@code queued.max.request.bytes}. At the limit, their connections are
  *       not read. At twice the setting, all requests above 64 KiB wait, and further batches keep their request's part
  *       of a reserve.
