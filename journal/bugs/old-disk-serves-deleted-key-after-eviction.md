@@ -9,13 +9,14 @@ If the peers had evicted only a part, the replica was still out of sync after 90
 **Fix.**
 
 - A hole keeps the purge offset of the segments that it replaces, and a stale range that the head covers is evicted.
-- A leader that has skipped the range never had that offset, and objects do not record it. So a log that is not admitted evicts all that its head covers, durably and before its admission.
+- A log that has skipped the range stores its leader's purge offset in the hole.
 - The tail cache keeps evicted batches, and a replay refills it. It no longer serves those of such a hole.
 
-A purge offset in the head would spare the second rule's evictions. It was rejected by reading, since the objects of 0.4.0 lack it.
-
-**Cost.** After an old disk, a forced election or an accepted loss of metadata, a follower of any tiered topic reads its uploaded records from the store, as a replaced disk does. No format changes.
+The first fix also evicted all uploaded ranges of a log that was not admitted, which [deleted last copies](check-tiered-1-rejoin-evicts-last-good-copy.md). No format changes.
 
 **Tests.** `CompactionTest.replicaThatReturnsAfterTheEvictionOfAPurgedRangeServesNoDeletedValue` and `oldDiskServesNoDeletedValueAlthoughItsLeaderNeverHeldThePurgedRange`.
+
+**Open.** Objects record no purge offset. A leader lacks it if it has imported the range after a forced election, if 0.4.0 has evicted the range, or if it crashed before it stored the offset and has followed no leader since.
+An old disk then keeps the value. `CompactionTest.oldDiskServesNoDeletedValueAlthoughItsLeaderHasImportedThePurgedRange` is expected to fail. A fix needs the offset in the head and the manifest, or a comparison with the objects.
 
 **Not covered.** An old disk that wins a forced election keeps its values, as it does without tiering. No Spin model has both compaction and tiering.

@@ -5,7 +5,9 @@ import static io.runflat.replication.TestRecordFilter.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.LogPosition;
 import io.runflat.metadata.CommitRule;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.CompactionState;
@@ -21,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CompactionTest {
     private static final int KEY_COUNT = 10;
@@ -328,11 +331,11 @@ class CompactionTest {
         cluster.waitForCatchUp(2);
         cluster.waitUntil(() -> second.getLog().getRemoteHead() != null);
         cluster.scheduler.runForMs(1_000);
-        // It forgets the purge offset that it has received.
+        // Only its hole can keep the purge offset that it has received.
         second.crash();
         second.start();
         cluster.electLeader(2, List.of(1, 2));
-        assertThat(second.getLog().getRanges().getPurgeOffset()).isZero();
+        assertThat(second.getLog().getRanges().listHeldRanges()).isEmpty();
         cluster.unadmittedReplicas = List.of(3);
 
         restartThirdWithOldDisk(store);
@@ -344,6 +347,30 @@ class CompactionTest {
         cluster.unadmittedReplicas = List.of();
         third.start();
         cluster.publishImage();
+        assertThat(third.readRecords()).doesNotContain(OLD_VALUE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "old-disk-serves-deleted-key-after-eviction", withExceptions = AssertionError.class)
+    void oldDiskServesNoDeletedValueAlthoughItsLeaderHasImportedThePurgedRange() {
+        SimulatedObjectStore store = evictPurgedRangeWithoutThird();
+        LogPosition uploadedEnd = first.getLog().getEndPosition();
+        for (TestBroker broker : List.of(first, second)) {
+            broker.crash();
+            broker.fileSystem.wipeDisk();
+            broker.start();
+        }
+        cluster.electLeader(PartitionInfo.NO_BROKER, List.of());
+        cluster.scheduler.runForMs(5_000);
+        cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
+        cluster.deletedPrefixes = cluster.deletedPrefixes.withFork(cluster.forcedElectionEpoch, uploadedEnd);
+        cluster.electLeader(1, List.of(1));
+        cluster.scheduler.runForMs(5_000);
+        cluster.commitIsr(1, 2);
+        cluster.unadmittedReplicas = List.of(3);
+
+        restartThirdWithOldDisk(store);
+
         assertThat(third.readRecords()).doesNotContain(OLD_VALUE);
     }
 

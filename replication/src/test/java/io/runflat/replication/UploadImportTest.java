@@ -65,6 +65,27 @@ class UploadImportTest {
     }
 
     @Test
+    void replicaThatRejoinsAfterAForcedElectionKeepsItsCopyOfTheUploads() {
+        cluster.topicConfig = TopicConfig.create(
+                Map.of("remote.storage.enable", "true", "segment.bytes", Integer.toString(20 * TestBroker.BATCH_SIZE)),
+                Map.of());
+        cluster.publishImage();
+        uploadRange(0, 100);
+        wipeDisks(List.of(third));
+        cluster.unadmittedReplicas = List.of(1, 2);
+
+        forceElection();
+        cluster.waitUntil(() -> first.getLog().getEndEpoch() == cluster.leaderEpoch);
+        cluster.scheduler.runForMs(20_000);
+
+        assertThat(first.getLog().getRanges().findRemoteRange(0)).isNull();
+        cluster.unadmittedReplicas = List.of();
+        waitForIsr();
+        store.setCondition(Condition.DOWN);
+        assertThat(first.readCommitted()).isEqualTo(listRange(0, 100));
+    }
+
+    @Test
     void outdatedWinnerKeepsItsLogAndLeavesNothingToQuarantine() {
         uploadRange(0, 50);
         cluster.isolate(3);

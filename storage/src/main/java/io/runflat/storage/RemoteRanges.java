@@ -21,13 +21,6 @@ public interface RemoteRanges {
      */
     void setLocalRetention(long retentionMs, long retentionBytes);
 
-    /**
-     * Evicts each range that the head covers, if the log has batches of it below {@code endOffset}. Those may be values
-     * whose tombstones compaction has removed, of which neither a remote range nor an object keeps a record. Returns
-     * whether it has evicted any; see {@link LogRanges#hasUndurableReplacement}.
-     */
-    boolean evictStaleRanges(long endOffset);
-
     /** Tells the expiry listener that the offsets below {@code endOffset}, a batch boundary, exceed their limits. */
     void reportExpiry(long endOffset);
 

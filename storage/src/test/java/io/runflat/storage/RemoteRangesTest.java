@@ -60,15 +60,17 @@ final class RemoteRangesTest {
 
     @Test
     void evictedStaleRangeIsNotServedFromTheTailOrAfterAReplay() {
-        PartitionLog log = storage.createLog(2);
+        PartitionLog initialLog = storage.createLog(2);
+        PartitionLog log = initialLog;
         List<TestBatch> appended = new ArrayList<>(storage.appendCommittedBatches(log, 6, BATCH_SIZE));
         adoptHead(log, 3, 0);
         assertThat(log.getRanges().listHeldRanges()).isEmpty();
 
-        assertThat(log.getRanges().getRemote().evictStaleRanges(1)).isTrue();
+        log.getRanges().setPeerPurgeOffset(1);
+        storage.scheduler.runUntil(() -> initialLog.getRanges().findRemoteRange(0) != null, SETTLE_MS);
 
         assertThat(log.getRanges().hasUndurableReplacement()).isTrue();
-        assertThat(log.getRanges().getRemote().evictStaleRanges(1)).isFalse();
+        assertThat(log.getRanges().findStaleRange(0)).isNull();
         for (int round = 0; round < 3; round++) {
             assertThat(storage.readOnce(log, 0, 1, Unpooled.buffer())).isEqualTo(ReadStatus.ABSENT);
             assertThat(log.getRanges().findRemoteRange(0)).isEqualTo(new OffsetRange(0, 3));
@@ -79,6 +81,17 @@ final class RemoteRangesTest {
             storage.restartAfterPowerLoss();
             log = storage.findLog(2);
         }
+    }
+
+    @Test
+    void evictsNoSegmentAboveTheStaleRange() {
+        adoptHead(source, 250, 0);
+
+        source.getRanges().setPeerPurgeOffset(40);
+        storage.scheduler.runForMs(SETTLE_MS);
+
+        assertThat(source.getRanges().findStaleRange(0)).isNull();
+        assertThat(source.getRanges().findRemoteRange(0).endOffset()).isBetween(40L, 70L);
     }
 
     @Test

@@ -48,9 +48,6 @@ public final class Follower implements LogComparison.Listener {
     private final Runnable onAbsentRange;
     private final FollowerFlowControl flowControl;
     private final int leaderEpoch;
-    /** The batches from this offset on come from this leader. */
-    private final long initialEndOffset;
-
     private final Ticker.Task subscribeTask;
 
     private @Nullable InboundStream stream;
@@ -79,7 +76,6 @@ public final class Follower implements LogComparison.Listener {
         this.log = replica.getLog();
         this.receivers = receivers;
         this.leaderEpoch = replica.getInfo().leaderEpoch();
-        this.initialEndOffset = log.getEndOffset();
         this.subscribeTask = shard.getTicker().createTask(this::onTick);
         this.flowControl = new FollowerFlowControl(replica);
         subscribe(getPreferredKind());
@@ -410,19 +406,13 @@ public final class Follower implements LogComparison.Listener {
 
     /**
      * Only the leader's message marks a range as stale, so it must be durably replaced before this replica can win an
-     * election. The leader may know nothing of the purges in its remote ranges, so this log's copies of those are
-     * evicted.
+     * election.
      */
     boolean isAdmissionDeferred() {
         LogRanges ranges = log.getRanges();
         boolean wasDeferred = admissionDeferred;
-        boolean hasEvicted = log.getRemoteHead() != null
-                && !replica.isAdmitted()
-                && replica.findRemoteStore() != null
-                && ranges.getRemote().evictStaleRanges(initialEndOffset);
-        admissionDeferred =
-                (hasEvicted || ranges.findStaleRange(0) != null || (wasDeferred && ranges.hasUndurableReplacement()))
-                        && !replica.isAdmitted();
+        admissionDeferred = (ranges.findStaleRange(0) != null || (wasDeferred && ranges.hasUndurableReplacement()))
+                && !replica.isAdmitted();
         if (admissionDeferred && !wasDeferred) {
             CodeProbes.recordHit("replication.stale_admission_deferred");
             subscribeTimeMs = shard.getTimeMs() + CLEAN_OFFSET_REFRESH_MS;

@@ -66,7 +66,7 @@ final class PurgeGuard {
     }
 
     /** A snapshot may have replaced the transaction history with one that lacks the aborts of this log's batches. */
-    private long getRequiredCleanOffset() {
+    long getRequiredCleanOffset() {
         return Math.max(peerPurgeOffset, state.getTransactionHistory().getPurgeOffset());
     }
 

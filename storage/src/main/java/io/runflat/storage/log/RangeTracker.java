@@ -108,18 +108,13 @@ final class RangeTracker implements LogRanges {
     @Override
     public RemoteRanges getRemote() {
         if (remote == null) {
-            remote = new RemoteRangeTracker(log, this::removeAbsentRange, coldReader);
+            remote = new RemoteRangeTracker(log, purgeGuard, this::removeAbsentRange, coldReader);
         }
         return remote;
     }
 
     void checkRemoteRetention() {
         if (remote != null) {
-            // The peers may have evicted its replacement.
-            OffsetRange stale = findStaleRange(0);
-            if (stale != null && remote.evictStaleRanges(stale.endOffset())) {
-                remote.notifyReadReady();
-            }
             remote.checkRetention();
         }
     }

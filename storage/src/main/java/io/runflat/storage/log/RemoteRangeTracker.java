@@ -30,6 +30,7 @@ final class RemoteRangeTracker implements RemoteRanges {
 
     private final JournaledLog log;
     private final LogState state;
+    private final PurgeGuard purgeGuard;
     private final Consumer<Runnable> absentRangeRemover;
     private final ColdLogReader coldReader;
     private final DirectoryIoStatus status;
@@ -52,9 +53,11 @@ final class RemoteRangeTracker implements RemoteRanges {
     /**
      * {@code absentRangeRemover} runs a mutation, and counts the offsets that it removes as absent until it is durable.
      */
-    RemoteRangeTracker(JournaledLog log, Consumer<Runnable> absentRangeRemover, ColdLogReader coldReader) {
+    RemoteRangeTracker(
+            JournaledLog log, PurgeGuard purgeGuard, Consumer<Runnable> absentRangeRemover, ColdLogReader coldReader) {
         this.log = log;
         this.state = log.state;
+        this.purgeGuard = purgeGuard;
         this.absentRangeRemover = absentRangeRemover;
         this.coldReader = coldReader;
         this.status = log.shard.services.context().status();
@@ -126,33 +129,27 @@ final class RemoteRangeTracker implements RemoteRanges {
         localRetentionBytes = retentionBytes;
     }
 
-    /** A crash that keeps a hole also keeps the head, which precedes it in the WAL. */
-    @Override
-    public boolean evictStaleRanges(long endOffset) {
-        RemoteHead head = state.getRemoteHead();
-        if (head == null || log.isClosed() || log.bypass.isActive()) {
-            return false;
-        }
-        boolean hasEvicted = false;
-        for (OffsetRange covered = head.findCoveredRange(state.getFirstBatchOffset());
-                covered != null && covered.startOffset() < endOffset;
-                covered = head.findCoveredRange(covered.endOffset())) {
-            OffsetRange range = covered;
-            if (hasBatches(
-                    Math.max(range.startOffset(), state.getStartOffset()), Math.min(range.endOffset(), endOffset))) {
-                CodeProbes.recordHit("storage.stale_range_evicted");
-                absentRangeRemover.accept(() -> replaceWithHole(range, head, range.endOffset()));
-                hasEvicted = true;
+    /**
+     * Evicts the stale offsets that {@code head} covers, since the peers may have evicted their replacement. Any other
+     * range stays, because it may be the last good copy. A crash that keeps a hole also keeps the head, which precedes
+     * it in the WAL.
+     */
+    private void evictStaleRanges(RemoteHead head) {
+        OffsetRange stale = purgeGuard.findStaleRange(0);
+        while (stale != null) {
+            OffsetRange covered = head.findCoveredRange(stale.startOffset());
+            if (covered == null) {
+                return;
             }
+            long endOffset = Math.min(covered.endOffset(), stale.endOffset());
+            if (covered.startOffset() < endOffset) {
+                CodeProbes.recordHit("storage.stale_range_evicted");
+                OffsetRange range = new OffsetRange(covered.startOffset(), endOffset);
+                absentRangeRemover.accept(() -> replaceWithHole(range, head, range.endOffset()));
+                log.shard.loop.execute(this::notifyReadReady);
+            }
+            stale = purgeGuard.findStaleRange(endOffset);
         }
-        return hasEvicted;
-    }
-
-    /** The head covers the offsets. */
-    private boolean hasBatches(long startOffset, long endOffset) {
-        OffsetRange remote = state.findRemoteRange(startOffset);
-        return startOffset < endOffset
-                && (remote == null || remote.startOffset() > startOffset || remote.endOffset() < endOffset);
     }
 
     @Override
@@ -215,6 +212,7 @@ final class RemoteRangeTracker implements RemoteRanges {
         if (head == null || log.bypass.isActive()) {
             return;
         }
+        evictStaleRanges(head);
         if (expiryGeneration == state.getGeneration()) {
             // A hole has no other known boundary, so the epoch history would keep every marker above its start.
             log.raiseFirstBatchOffset(expiredOffset);
@@ -265,19 +263,26 @@ final class RemoteRangeTracker implements RemoteRanges {
         return state.integrity.hasDamage(extent.startOffset(), extent.endOffset());
     }
 
-    /** Also removes the losses that were declared before a head covered them. */
+    /** Also removes the losses that were declared before a head covered them, and stores a peer's purge offset. */
     private void mergeRemoteHoles(RemoteHead head) {
         for (OffsetRange range = state.findRemoteRange(state.getFirstBatchOffset());
                 range != null && range.startOffset() < head.getEndOffset();
                 range = state.findRemoteRange(range.endOffset())) {
-            if (state.extents
-                                    .listExtents(range.startOffset(), range.endOffset())
-                                    .size()
-                            > 1
+            List<Extent> holes = state.extents.listExtents(range.startOffset(), range.endOffset());
+            long purgeOffset = getRequiredPurgeOffset(range);
+            if (holes.size() > 1
+                    || holes.stream()
+                            .anyMatch(hole -> hole.segment().compaction().purgeOffset() < purgeOffset)
                     || state.integrity.hasDamage(range.startOffset(), range.endOffset())) {
                 replaceWithHole(range, head, 0);
             }
         }
+    }
+
+    /** Objects record no purge offset, so a log that has skipped {@code range} learns it only from its leader. */
+    private long getRequiredPurgeOffset(OffsetRange range) {
+        long offset = purgeGuard.getRequiredCleanOffset();
+        return offset > range.startOffset() ? Math.min(offset, range.endOffset()) : 0;
     }
 
     /**
@@ -292,8 +297,8 @@ final class RemoteRangeTracker implements RemoteRanges {
         long sizeBytes = state.measureUnflushedBytes(startOffset, endOffset);
         boolean isFlushed = sizeBytes == 0 && !replaced.isEmpty();
         long maxTimestampMs = isFlushed ? Long.MIN_VALUE : head.entry().maxTimestampMs();
-        long cleanOffset = staleEndOffset;
-        long purgeOffset = 0;
+        long purgeOffset = getRequiredPurgeOffset(range);
+        long cleanOffset = Math.max(staleEndOffset, purgeOffset);
         for (Extent extent : replaced) {
             sizeBytes += extent.estimateBytes(startOffset, endOffset);
             maxTimestampMs = Math.max(maxTimestampMs, extent.segment().maxTimestampMs());
