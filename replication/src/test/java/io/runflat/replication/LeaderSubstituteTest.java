@@ -100,6 +100,38 @@ class LeaderSubstituteTest {
     }
 
     @Test
+    void leaderMovesIfTheTargetsOfAReassignmentCannotCommitWithoutIt() {
+        stallLeaderBesideSubstitute();
+        assignTargets(1, 2);
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(hasProposal(Action.COMPLETE_HANDOVER)).isTrue();
+    }
+
+    @Test
+    void leaderStaysIfTheTargetsOfAReassignmentCanCommitWithoutIt() {
+        stallLeaderBesideSubstitute();
+        assignTargets(1, 3, 2);
+        commitBatchesWithoutDelay(50);
+        cluster.scheduler.runForMs(20_000);
+
+        assertThat(hasProposal(Action.COMPLETE_HANDOVER)).isFalse();
+    }
+
+    @Test
+    void leaderOfAProducerWithoutIdempotenceMovesForAReassignmentOnlyAfterTheTimeout() {
+        cluster.waitForResult(leader.appendFromClient(0, 1));
+        stallLeaderBesideSubstitute();
+        assignTargets(1, 2);
+        leader.appendFromClient(1, 1);
+        cluster.scheduler.runForMs(14_000);
+        assertThat(hasProposal(Action.COMPLETE_HANDOVER)).isFalse();
+        cluster.scheduler.runForMs(2_000);
+
+        assertThat(hasProposal(Action.COMPLETE_HANDOVER)).isTrue();
+    }
+
+    @Test
     void bypassContinuesOnADegradedFollowerWhileTheLeadersWalIsStalled() {
         stallLeaderDisk();
         cluster.acceptCompletenessChanges();
@@ -118,6 +150,17 @@ class LeaderSubstituteTest {
         cluster.waitUntil(() -> leader.directory.getHealth() == DirectoryHealth.DEGRADED);
         leader.reportedHealth = DirectoryHealth.DEGRADED;
         cluster.handoverTarget = 2;
+        cluster.publishImage();
+    }
+
+    private void stallLeaderBesideSubstitute() {
+        stallLeaderDisk();
+        assignSubstitute(1, 2, 3);
+        admitSubstitute(CommitRule.QUORUM);
+    }
+
+    private void assignTargets(Integer... targetIds) {
+        cluster.targetReplicas = List.of(targetIds);
         cluster.publishImage();
     }
 

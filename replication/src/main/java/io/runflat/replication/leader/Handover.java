@@ -16,7 +16,8 @@ import java.util.List;
  *
  * <p>The commit rule hides a slow disk of the leader, whereas a move delays every client and can reorder the batches of
  * a producer without idempotence. So a handover for a degraded disk, or for the absent ranges that it has left, is
- * deferred. One for other absent ranges is deferred while such a producer is connected.
+ * deferred. One for other absent ranges is deferred while such a producer is connected. The deferral ends where it
+ * blocks work that another leader could do; see {@link #shouldStay}.
  */
 final class Handover {
     /**
@@ -55,7 +56,7 @@ final class Handover {
 
     private long drainStartMs;
     private long lastProgressMs;
-    private long lastFullIsrMs;
+    private long lastUnblockedMs;
     private long lastToggleMs;
     private long lastCommittedOffset;
 
@@ -93,8 +94,8 @@ final class Handover {
                 bypassPolicy.toggleDegradedDisks();
             }
             // The controller withdraws the request when the disk has recovered, possibly in a later image.
-            if (isNewRequest || !isrPolicy.hasMissingMember()) {
-                lastFullIsrMs = nowMs;
+            if (isNewRequest || !(isrPolicy.hasMissingMember() || blocksCommits())) {
+                lastUnblockedMs = nowMs;
             }
             isForDegradedDisk |= getLeaderCondition() == ReplicaCondition.DEGRADED;
             deferred = (isDeferrable() || (deferred && getLeaderCondition() == ReplicaCondition.HEALTHY))
@@ -138,9 +139,16 @@ final class Handover {
 
     private boolean shouldStay(long nowMs) {
         if (replica.getUnsequencedProducers().hasOpenConnection(nowMs)) {
-            return nowMs - Math.max(lastFullIsrMs, lastProgressMs) < MAX_BLOCKED_MS;
+            return nowMs - Math.max(lastUnblockedMs, lastProgressMs) < MAX_BLOCKED_MS;
         }
-        return isForDegradedDisk && bypassPolicy.isSupported() && nowMs - lastFullIsrMs < MAX_BLOCKED_MS;
+        return isForDegradedDisk
+                && bypassPolicy.isSupported()
+                && !blocksCommits()
+                && nowMs - lastUnblockedMs < MAX_BLOCKED_MS;
+    }
+
+    private boolean blocksCommits() {
+        return isrPolicy.isLeaderRequiredAsTarget() && getLeaderCondition() == ReplicaCondition.DEGRADED;
     }
 
     private boolean isDrainPending() {

@@ -115,6 +115,18 @@ final class IsrPolicy {
     }
 
     /**
+     * Returns whether the healthy followers could commit alone, if the leader did not count among a reassignment's
+     * targets. Its substitute is no target, so only its removal from the ISR ends that.
+     */
+    boolean isLeaderRequiredAsTarget() {
+        PartitionInfo info = replica.getInfo();
+        return info.targetReplicas().contains(info.leader())
+                && !canCommitWithoutLeader(false)
+                && countFollowers(follower -> isWritable(follower) && !hasDegradedDirectory(follower))
+                        >= info.getRequiredCopyCount();
+    }
+
+    /**
      * Removes the lagging members if {@code min.insync.replicas} remain. Otherwise it removes only those that need a
      * skip, since they can neither commit nor skip as members.
      */
