@@ -58,7 +58,11 @@ class TransactionalPartitionTest extends ProduceFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"librdkafka, UNKNOWN_PRODUCER_ID", "apache-kafka-java, OUT_OF_ORDER_SEQUENCE_NUMBER"})
+    @CsvSource({
+        "librdkafka, UNKNOWN_PRODUCER_ID",
+        "wrapper, UNKNOWN_PRODUCER_ID",
+        "apache-kafka-java, OUT_OF_ORDER_SEQUENCE_NUMBER"
+    })
     void sequenceErrorHasACodeAfterWhichTheClientAborts(String softwareName, Errors expectedError) {
         client.callApi(
                 new ApiVersionsRequestData().setClientSoftwareName(softwareName).setClientSoftwareVersion("2"),

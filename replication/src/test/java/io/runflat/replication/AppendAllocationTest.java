@@ -18,7 +18,7 @@ class AppendAllocationTest {
     /** Each batch has its own WAL entry. The median excludes the batches that start a chunk. */
     @Test
     void ordinaryAppendAllocatesFewBytes() {
-        ClientProfile profile = new ClientProfile(ForwardingPolicy.ALWAYS, true, true, true, true);
+        ClientProfile profile = new ClientProfile(ForwardingPolicy.ALWAYS, true, true, true, true, false);
         AppendOrigin origin = new AppendOrigin(
                 new RejectionHistory(), new ClientActivity(), profile, BatchSupport.UNACCOUNTED, 0, 30_000, 0, () -> 0);
         AppendRequest request = new AppendRequest(origin, 30_000);

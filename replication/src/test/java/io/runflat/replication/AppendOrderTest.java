@@ -190,7 +190,7 @@ class AppendOrderTest {
         AppendOrigin origin = new AppendOrigin(
                 new RejectionHistory(),
                 new ClientActivity(),
-                new ClientProfile(ForwardingPolicy.ALWAYS, true, false, false, false),
+                new ClientProfile(ForwardingPolicy.ALWAYS, true, false, false, false, false),
                 BatchSupport.UNACCOUNTED,
                 formerLeader.process.getMonotonicMs() - timeoutMs,
                 timeoutMs,

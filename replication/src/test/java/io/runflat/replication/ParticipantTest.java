@@ -413,6 +413,31 @@ class ParticipantTest {
         assertThat(cluster.waitForResult(sendBatch(0, 0)).error).isEqualTo(PartitionError.NONE);
     }
 
+    /** A producer that does continue its sequence gets the sequence error, after which it aborts. */
+    @ParameterizedTest
+    @CsvSource({"1, 0, NONE", "9, 9, OUT_OF_ORDER_SEQUENCE_NUMBER"})
+    void clientThatInfersAcknowledgmentsStartsAtSequenceZeroInARecreatedTopic(
+            int sequence, int oldestSequence, PartitionError expectedError) {
+        cluster.topicCreation = new TopicCreation(0, /* hasPredecessor= */ true);
+        cluster.publishImage();
+        useLibrdkafka();
+        AppendResult result = sendBatch(0, sequence);
+        respond(REGISTRATION, Status.REGISTERED, 1);
+        cluster.waitForResult(result);
+        cluster.waitForResult(sendBatch(0, sequence));
+
+        assertThat(cluster.waitForResult(sendBatch(0, sequence)).error)
+                .isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        cluster.scheduler.runForMs(DuplicateDetector.SEQUENCE_ERROR_DELAY_MS);
+        assertThat(cluster.waitForResult(sendBatch(0, oldestSequence)).error).isEqualTo(expectedError);
+    }
+
+    private void useLibrdkafka() {
+        client = V1_CLIENT;
+        cluster.getBroker(1).clientsInferAcknowledgments = true;
+        cluster.getBroker(2).clientsInferAcknowledgments = true;
+    }
+
     private Partition getLeader() {
         return cluster.getBroker(cluster.leader).getPartition();
     }

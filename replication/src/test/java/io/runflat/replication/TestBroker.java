@@ -98,6 +98,7 @@ final class TestBroker {
     boolean clientsReverseRetries;
     boolean clientsHaveUniqueSequences;
     boolean clientsKeepTimestamps;
+    boolean clientsInferAcknowledgments;
     ForwardingPolicy otherClientsForwarding = ForwardingPolicy.NEVER;
     boolean clientsHaveOtherPartitions;
     boolean otherPartitionsCommit = true;
@@ -463,7 +464,8 @@ final class TestBroker {
                 clientsReverseRetries,
                 clientsHaveUniqueSequences,
                 clientsKeepTimestamps,
-                clientsHaveOtherPartitions);
+                clientsHaveOtherPartitions,
+                clientsInferAcknowledgments);
         BatchSupport support = new BatchSupport() {
             @Override
             public boolean haveSameRecords(ByteBuf first, ByteBuf second) {

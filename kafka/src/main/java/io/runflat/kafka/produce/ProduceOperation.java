@@ -168,7 +168,7 @@ final class ProduceOperation {
             // be fatal, whereas after this one it aborts and raises its epoch.
             case OUT_OF_ORDER_SEQUENCE_NUMBER ->
                 new ApiError(
-                        transactionalClient != null && software == ClientSoftware.LIBRDKAFKA
+                        transactionalClient != null && software.mayBeLibrdkafka()
                                 ? Errors.UNKNOWN_PRODUCER_ID
                                 : Partitions.convertError(error));
             case TRANSACTIONAL_ID_MISSING ->

@@ -83,7 +83,13 @@ public enum ClientSoftware {
                 /* reversesRetries= */ this == JAVA || closesAtUnexpectedInput(),
                 /* hasUniqueSequences= */ this == JAVA,
                 /* keepsTimestampsInRetries= */ isKnownProducer || this == FRANZ_GO,
-                /* retriesPartitionsIndependently= */ isKnownProducer);
+                /* retriesPartitionsIndependently= */ isKnownProducer,
+                /* mayInferAcknowledgments= */ mayBeLibrdkafka());
+    }
+
+    /** Every version of librdkafka with transactions sends a software name, which a wrapper can replace. */
+    public boolean mayBeLibrdkafka() {
+        return this == LIBRDKAFKA || this == OTHER_NAMED;
     }
 
     /** These close a connection that becomes readable without a request in flight, and refresh their metadata. */

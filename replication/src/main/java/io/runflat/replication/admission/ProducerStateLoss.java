@@ -40,6 +40,10 @@ final class ProducerStateLoss {
         if (batch.kind != ProducerKind.TRANSACTIONAL) {
             return mayHaveLostState(replica, producerId);
         }
+        if (batch.profile.mayInferAcknowledgments()) {
+            // It would commit without an overtaken first batch. After a sequence error it aborts and raises its epoch.
+            return false;
+        }
         // Sequences continue across the transactions of an epoch, and the row can be lost between two of them. The
         // transaction has no acknowledged batch here unless it is open, or a forced election has discarded that batch.
         TransactionalProducer producer =
