@@ -187,6 +187,11 @@ public final class RejectionHistory {
         return rejection != null && precedes(rejection, batch, origin);
     }
 
+    /** Returns whether any batch of the producer is still to be retried. */
+    public boolean containsRejection(PartitionId partitionId, long producerId) {
+        return !rejections.isEmpty() && rejections.containsKey(new Key(partitionId, producerId));
+    }
+
     /**
      * Returns the rejections of this batch in {@code leaderEpoch} with no earlier batch in between, or null if none.
      */

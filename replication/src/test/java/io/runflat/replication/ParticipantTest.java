@@ -43,6 +43,7 @@ class ParticipantTest {
     private final List<HeldRequest> heldRequests = new ArrayList<>();
     private TransactionalClient client = V2_CLIENT;
     private boolean isFirstInEpoch = true;
+    private long connectionId = 1;
 
     @BeforeEach
     void startCoordinator() {
@@ -432,6 +433,86 @@ class ParticipantTest {
         assertThat(cluster.waitForResult(sendBatch(0, oldestSequence)).error).isEqualTo(expectedError);
     }
 
+    /** The next transaction's first batch reuses sequence 0, and fails before it reaches the leader. */
+    @ParameterizedTest
+    @ValueSource(strings = {"timeout", "reconnection", "election", "deletion"})
+    void secondBatchDoesNotOpenATransactionAfterTheAbortOfAnUnacknowledgedBatch(String event) {
+        useLibrdkafka();
+        abortUnacknowledgedBatch(event);
+
+        AppendResult second = sendBatch(0, 1);
+        respond(REGISTRATION, Status.REGISTERED, 2);
+
+        assertThat(second.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(cluster.waitForResult(sendBatch(0, 0)).error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertThat(sendBatch(0, 1).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @Test
+    void secondBatchDoesNotOpenATransactionAfterTheFirstHasTimedOut() {
+        useLibrdkafka();
+        openTransaction(0, 1);
+        sendDecision(0, 0, 1, false);
+        assertThat(cluster.waitForResult(sendBatch(0, 0)).error).isEqualTo(PartitionError.REQUEST_TIMED_OUT);
+
+        AppendResult second = sendBatch(0, 1);
+        respond(REGISTRATION, Status.REGISTERED, 2);
+
+        assertThat(second.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @Test
+    void oldestBatchOpensATransactionAfterAnAbortAtItsThirdAttempt() {
+        useLibrdkafka();
+        abortUnacknowledgedBatch("reconnection");
+        sendBatch(0, 1);
+        respond(REGISTRATION, Status.REGISTERED, 2);
+
+        assertThat(sendBatch(0, 1).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(sendBatch(0, 1).error).isEqualTo(PartitionError.NONE);
+        assertThat(sendBatch(0, 2).error).isEqualTo(PartitionError.NONE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false, 0, 2", "true, true, 0, 2", "false, true, 1, 0"})
+    void batchNeedsNoRetryAfterAnAcknowledgmentACommitOrANewEpoch(
+            boolean isCommit, boolean changesLeader, int epoch, int sequence) {
+        useLibrdkafka();
+        openTransaction(0, 1);
+        sendBatch(0, 1);
+        sendDecision(0, 0, 1, isCommit);
+        if (changesLeader) {
+            electSuccessor();
+        }
+
+        AppendResult result = sendBatch(epoch, sequence);
+        respond(REGISTRATION, Status.REGISTERED, 2);
+
+        assertThat(result.error).isEqualTo(PartitionError.NONE);
+    }
+
+    /** After a reconnection or an election, the broker cannot know that its response has arrived. */
+    private void abortUnacknowledgedBatch(String event) {
+        boolean timesOut = event.equals("timeout");
+        stallFollowers(timesOut);
+        cluster.getBroker(1).appendTimeoutMs = 500;
+        AppendResult result = sendBatch(0, 0);
+        respond(REGISTRATION, Status.REGISTERED, 1);
+        assertThat(cluster.waitForResult(result).error)
+                .isEqualTo(timesOut ? PartitionError.REQUEST_TIMED_OUT : PartitionError.NONE);
+        stallFollowers(false);
+        assertThat(sendDecision(0, 0, 1, false)).hasValue(Status.APPLIED);
+        if (event.equals("election")) {
+            electSuccessor();
+        } else if (!timesOut) {
+            connectionId++;
+        }
+        if (event.equals("deletion")) {
+            cluster.getBroker(1).execute(() -> getLeader().advanceLogStartOffset(2, 1_000, _ -> {}));
+            cluster.waitUntil(() -> getLeader().getCommittedLogStartOffset() == 2);
+        }
+    }
+
     private void useLibrdkafka() {
         client = V1_CLIENT;
         cluster.getBroker(1).clientsInferAcknowledgments = true;
@@ -471,7 +552,7 @@ class ParticipantTest {
         RecordBatches.setAttributesAndMaxTimestamp(batch, 0, TRANSACTIONAL_FLAG, 0);
         leader.transactionalClient = client;
         leader.grantLease(60_000);
-        AppendResult result = leader.appendBatch(batch, /* connectionId= */ 1);
+        AppendResult result = leader.appendBatch(batch, connectionId);
         waitForMessages();
         return result;
     }

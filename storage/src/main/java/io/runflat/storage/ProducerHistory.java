@@ -50,6 +50,9 @@ public interface ProducerHistory {
     /** Returns false also if a truncation has removed all remembered batches of the producer. */
     boolean containsProducer(long producerId);
 
+    /** Returns the base offset of the producer's last batch, or -1 unless that has {@code producerEpoch}. */
+    long findLastBaseOffset(long producerId, short producerEpoch);
+
     /**
      * Returns an offset below which this producer may have batches although its row is lost, or 0. A release before
      * 0.5.0 has expired such a row, or its page was unreadable or beyond the limit.

@@ -36,10 +36,16 @@ final class AdmissionRules {
     private final RetryOrdering ordering;
     private final DuplicateDetector duplicates;
     private final TransactionRules transactions;
+    private final SequenceReuse sequenceReuse;
     private long nextWarningMs;
 
     AdmissionRules(
-            ReplicaState replica, RetryOrdering ordering, DuplicateDetector duplicates, TransactionRules transactions) {
+            ReplicaState replica,
+            RetryOrdering ordering,
+            DuplicateDetector duplicates,
+            TransactionRules transactions,
+            SequenceReuse sequenceReuse) {
+        this.sequenceReuse = sequenceReuse;
         this.transactions = transactions;
         this.replica = replica;
         this.log = replica.getLog();
@@ -88,10 +94,17 @@ final class AdmissionRules {
             return leader.isConfirmed() ? new Reject(PartitionError.NOT_ENOUGH_REPLICAS) : NOT_LEADER;
         }
         Decision gapDecision = classification == ProducerHistory.NEXT_IN_SEQUENCE
-                ? ordering.checkRetryOrder(batch)
+                ? checkOrder(batch, leader)
                 : duplicates.checkGap(batch, classification, leader, earlier);
         Decision decision = gapDecision != null ? gapDecision : decideNewBatch(batch, leader, earlier);
         return decision instanceof Append ? duplicates.searchUnknownProducer(batch, leader, earlier) : decision;
+    }
+
+    /** Returns null unless {@code batch}, which is next in sequence, may have overtaken an earlier one. */
+    private @Nullable Decision checkOrder(IncomingBatch batch, Leader leader) {
+        return SequenceReuse.appliesTo(batch)
+                ? sequenceReuse.checkBatch(batch, leader)
+                : ordering.checkRetryOrder(batch);
     }
 
     private Decision decideNewBatch(IncomingBatch batch, Leader leader, WaitingBatches earlier) {

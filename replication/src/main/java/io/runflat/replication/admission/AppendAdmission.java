@@ -41,6 +41,7 @@ public final class AppendAdmission {
     private final RetryOrdering ordering;
     private final AdmissionRules rules;
     private final TransactionRules transactions;
+    private final SequenceReuse sequenceReuse;
     private final WaitingBatches waiting = new WaitingBatches();
     private final Ticker.Task tickTask;
 
@@ -64,8 +65,13 @@ public final class AppendAdmission {
         CoalescedTask resumeTask = new CoalescedTask(replica.getShard().getLoop(), this::decideWaitingBatches);
         this.ordering = new RetryOrdering(replica, forwarder, isLeadershipExpected, resumeTask::requestRun);
         this.transactions = new TransactionRules(replica, transactionChannel, resumeTask::requestRun);
+        this.sequenceReuse = new SequenceReuse(replica);
         this.rules = new AdmissionRules(
-                replica, ordering, new DuplicateDetector(replica, reader, resumeTask::requestRun), transactions);
+                replica,
+                ordering,
+                new DuplicateDetector(replica, reader, resumeTask::requestRun),
+                transactions,
+                sequenceReuse);
         this.tickTask = replica.getShard().getTicker().createTask(() -> {
             decideWaitingBatches();
             return !waiting.isEmpty();
@@ -155,6 +161,7 @@ public final class AppendAdmission {
     public void onLeaderResigned() {
         ordering.onLeaderResigned();
         transactions.onLeaderResigned();
+        sequenceReuse.clearAcknowledgments();
     }
 
     /** Called when the replica is closed. Its held batches are forwarded or rejected. */
@@ -236,7 +243,7 @@ public final class AppendAdmission {
         // Without a sequence, the retry after an early error would be stored twice.
         ClientActivity retryingClient = batch.kind.hasSequences() ? findRetryingClient(batch.origin) : null;
         AppendCallback callback = !batch.isForwardable()
-                ? batch
+                ? observeAcknowledgment(batch)
                 : (error, _, _) -> {
                     if (error == PartitionError.NONE) {
                         batch.onAppendComplete(error, baseOffset, logAppendTimeMs);
@@ -251,5 +258,17 @@ public final class AppendAdmission {
                 batch.arrivalTimeMs + batch.timeoutMs,
                 retryingClient,
                 callback));
+    }
+
+    private AppendCallback observeAcknowledgment(IncomingBatch batch) {
+        if (!SequenceReuse.appliesTo(batch)) {
+            return batch;
+        }
+        return (error, baseOffset, logAppendTimeMs) -> {
+            if (error == PartitionError.NONE) {
+                sequenceReuse.recordAcknowledgment(batch, baseOffset);
+            }
+            batch.onAppendComplete(error, baseOffset, logAppendTimeMs);
+        };
     }
 }

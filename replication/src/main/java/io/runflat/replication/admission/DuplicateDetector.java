@@ -183,7 +183,7 @@ public final class DuplicateDetector {
         Rejection attempts = origin == null
                 ? null
                 : origin.rejections().findAttempts(replica.getId(), batch.identity, leader.getEpoch());
-        if (origin == null || attempts == null || attempts.attemptCount() + 1 < REQUIRED_ATTEMPT_COUNT) {
+        if (origin == null || attempts == null || !isOldestBatch(attempts)) {
             CodeProbes.recordHit(isUnknownProducer ? "replication.unknown_producer" : "replication.new_sequence_gap");
             return NOT_LEADER;
         }
@@ -197,6 +197,11 @@ public final class DuplicateDetector {
         }
         CodeProbes.recordHit("replication.sequence_error");
         return new Reject(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    /** {@code attempts} are the batch's rejections before its current attempt. */
+    static boolean isOldestBatch(@Nullable Rejection attempts) {
+        return attempts != null && attempts.attemptCount() + 1 >= REQUIRED_ATTEMPT_COUNT;
     }
 
     /**

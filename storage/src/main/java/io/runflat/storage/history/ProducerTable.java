@@ -170,6 +170,14 @@ public final class ProducerTable implements ProducerHistory {
     }
 
     @Override
+    public long findLastBaseOffset(long producerId, short producerEpoch) {
+        int row = findRow(producerId);
+        return containsProducer(producerId) && rows.getEpoch(row) == producerEpoch
+                ? rows.getBaseOffset(row, rows.locateSlot(row, 0))
+                : -1;
+    }
+
+    @Override
     public List<ProducerSummary> listProducers() {
         return IntStream.range(0, rows.getRowCount())
                 .filter(row -> rows.getBatchCount(row) > 0)
