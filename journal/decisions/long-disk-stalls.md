@@ -63,6 +63,19 @@ In the simulator, `StableLeaderChecker` now covers every topic but the offsets t
   Always preferring the disk that was degraded later failed `WalBypassTest.leaderStoresBatchesAgainOnceAFollowerCannot`.
 - One timer stays. A leader moves if a healthy replica cannot join for 15 s, because a snapshot of evicted producers may wait for its disk. So the deferral and `UnsequencedProducers` stay too.
 
+### Work that needs the leader's disk
+
+At first the leader stayed whatever that blocked, which was wrong. It now moves if its followers are healthy and staying blocks work that one of them could do as the leader.
+
+| Work | Needs the leader's disk | Consequence |
+|---|---|---|
+| Commits in a reassignment | [If the other targets are too few](../bugs/faultrun-1-move-blocks-writes-of-stalled-leader.md) | It moves |
+| Appends | [Once WAL entries fill the reserve](../bugs/faultrun-3-full-reserve-blocks-stalled-leader.md) | It moves |
+| `retention.bytes` with `compact,delete` | [Always](../bugs/faultrun-2-stalled-leader-suspends-size-retention.md) | It moves at twice the limit |
+| Other retention | No: dropped ranges count | It stays |
+| Compaction and scrubbing, by reading | Only for its own copy. A purge of tombstones waits for every replica under any leader | It stays |
+| Uploads, by reading | No: they read from peers | It stays |
+
 ## Smaller changes
 
 Each row compares single runs on the 20 cores, where seconds without an event reached 49 ms.

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.control.protocol.AlterPartitionsRequest.Action;
+import io.runflat.metadata.TopicConfig;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The controller asks a leader with a stalled disk for a handover, while a producer without idempotence is connected.
@@ -57,6 +61,38 @@ class SlowLeaderDiskTest {
         cluster.publishImage();
 
         assertThat(cluster.proposals).extracting(proposal -> proposal.action()).contains(Action.COMPLETE_HANDOVER);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "compact;delete, 10000, true",
+        "compact;delete, 1000000, false",
+        "compact;delete, -1, false",
+        "compact, 10000, false",
+        "delete, 10000, false"
+    })
+    void leaderMovesOnceItsDiskSuspendsSizeRetention(String policy, String retentionBytes, boolean expectsHandover) {
+        cluster.topicConfig = TopicConfig.create(
+                Map.of(
+                        "cleanup.policy",
+                        policy.replace(';', ','),
+                        "retention.bytes",
+                        retentionBytes,
+                        "segment.bytes",
+                        "4096"),
+                Map.of());
+        cluster.publishImage();
+        cluster.commitValues(new long[20_000 / TestBroker.BATCH_SIZE]);
+        cluster.scheduler.runForMs(1_000);
+        assertThat(cluster.proposals).isEmpty();
+
+        for (int index = 0; index < 10_000 / TestBroker.BATCH_SIZE; index++) {
+            leader.appendFromClient(index, CONNECTION_ID);
+        }
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(cluster.proposals.stream().anyMatch(proposal -> proposal.action() == Action.COMPLETE_HANDOVER))
+                .isEqualTo(expectsHandover);
     }
 
     @Test

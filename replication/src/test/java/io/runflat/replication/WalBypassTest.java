@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader with a stalled disk stays for a producer without idempotence, which writes several times its memory. */
 class WalBypassTest {
@@ -157,6 +158,40 @@ class WalBypassTest {
         cluster.publishImage();
 
         assertThat(leader.getLog().getBypass().isActive()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void leaderMovesOnceEndedBypassesHaveFilledItsMemoryReserve(boolean isProducerConnected) {
+        dropBatches();
+        // Each end of a bypass gives the uncommitted batches WAL entries, which keeps them in memory.
+        for (int round = 0; round < 50 && leader.getLog().getBypass().hasCapacity(TestBroker.BATCH_SIZE); round++) {
+            cluster.getBroker(3).setDiskStalled(true);
+            for (int count = 0; count < 50; count++) {
+                leader.append(0);
+            }
+            cluster.scheduler.runForMs(20);
+            cluster.getBroker(3).reportedHealth = DirectoryHealth.FULL;
+            cluster.publishImage();
+            cluster.getBroker(3).setDiskStalled(false);
+            cluster.getBroker(3).reportedHealth = DirectoryHealth.HEALTHY;
+            cluster.publishImage();
+            cluster.scheduler.runForMs(100);
+        }
+        assertThat(leader.getLog().getBypass().hasCapacity(TestBroker.BATCH_SIZE))
+                .isFalse();
+        if (isProducerConnected) {
+            leader.appendFromClient(0, CONNECTION_ID);
+            cluster.scheduler.runForMs(14_000);
+        } else {
+            leader.getClient(CONNECTION_ID).markClosed();
+            leader.append(0, PRODUCER_ID, 0, 0, IDEMPOTENT_CONNECTION_ID);
+        }
+        assertThat(cluster.proposals).noneMatch(proposal -> proposal.action() == Action.COMPLETE_HANDOVER);
+
+        cluster.scheduler.runForMs(4_000);
+
+        assertThat(cluster.proposals).anyMatch(proposal -> proposal.action() == Action.COMPLETE_HANDOVER);
     }
 
     @Test

@@ -7,8 +7,10 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
+import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
+import io.runflat.storage.LogConfig;
 import java.util.List;
 
 /**
@@ -26,6 +28,9 @@ final class Handover {
      * must have committed for this long either. Below the clients' request timeouts.
      */
     private static final long MAX_BLOCKED_MS = 15_000;
+
+    /** How long batches may wait for memory without a commit. The start of a bypass needs a metadata round trip. */
+    private static final long MAX_MEMORY_WAIT_MS = 2_000;
 
     /** See {@link WalBypassPolicy#toggleDegradedDisks}. Both choices are tried within {@link #MAX_BLOCKED_MS}. */
     private static final long TOGGLE_INTERVAL_MS = 5_000;
@@ -60,6 +65,9 @@ final class Handover {
     private long lastToggleMs;
     private long lastCommittedOffset;
 
+    /** When a batch first found no memory since the last progress, or {@code Long.MAX_VALUE}. */
+    private long memoryWaitStartMs = Long.MAX_VALUE;
+
     Handover(ReplicaState replica, IsrPolicy isrPolicy, WalBypassPolicy bypassPolicy, ProposalBatcher batcher) {
         this.isrPolicy = isrPolicy;
         this.batcher = batcher;
@@ -82,11 +90,11 @@ final class Handover {
             deferred = false;
             isForDegradedDisk = false;
         } else if (isNewRequest || deferred) {
-            boolean isBlocked = hasUncommittedAppends
-                    || !bypassPolicy.canStoreBatch(replica.getTopic().config().maxMessageBytes());
+            boolean isBlocked = hasUncommittedAppends || !canStoreLargestBatch();
             boolean hasProgress = !isBlocked || replica.getLog().getCommittedOffset() != lastCommittedOffset;
             if (isNewRequest || hasProgress) {
                 lastProgressMs = nowMs;
+                memoryWaitStartMs = Long.MAX_VALUE;
                 lastCommittedOffset = replica.getLog().getCommittedOffset();
             }
             if (nowMs - Math.max(lastProgressMs, lastToggleMs) >= TOGGLE_INTERVAL_MS) {
@@ -94,7 +102,7 @@ final class Handover {
                 bypassPolicy.toggleDegradedDisks();
             }
             // The controller withdraws the request when the disk has recovered, possibly in a later image.
-            if (isNewRequest || !(isrPolicy.hasMissingMember() || blocksCommits())) {
+            if (isNewRequest || !(isrPolicy.hasMissingMember() || blocksCommits(nowMs))) {
                 lastUnblockedMs = nowMs;
             }
             isForDegradedDisk |= getLeaderCondition() == ReplicaCondition.DEGRADED;
@@ -118,6 +126,10 @@ final class Handover {
         }
     }
 
+    void recordMemoryWait() {
+        memoryWaitStartMs = Math.min(memoryWaitStartMs, shard.getTimeMs());
+    }
+
     /** Returns whether a handover is requested and not deferred. */
     boolean isStarted() {
         return target != PartitionInfo.NO_BROKER && !deferred;
@@ -138,17 +150,46 @@ final class Handover {
     }
 
     private boolean shouldStay(long nowMs) {
+        if (blocksSizeRetention()) {
+            return false;
+        }
         if (replica.getUnsequencedProducers().hasOpenConnection(nowMs)) {
             return nowMs - Math.max(lastUnblockedMs, lastProgressMs) < MAX_BLOCKED_MS;
         }
         return isForDegradedDisk
                 && bypassPolicy.isSupported()
-                && !blocksCommits()
+                && !blocksCommits(nowMs)
                 && nowMs - lastUnblockedMs < MAX_BLOCKED_MS;
     }
 
-    private boolean blocksCommits() {
-        return isrPolicy.isLeaderRequiredAsTarget() && getLeaderCondition() == ReplicaCondition.DEGRADED;
+    /**
+     * Batches with a WAL entry stay in memory until the disk takes them, so they can also fill the reserve of a bypass.
+     */
+    private boolean blocksCommits(long nowMs) {
+        boolean lacksMemory = memoryWaitStartMs <= nowMs - MAX_MEMORY_WAIT_MS && !canStoreLargestBatch();
+        return (lacksMemory || isrPolicy.isLeaderRequiredAsTarget()) && hasHealthierSuccessor();
+    }
+
+    /**
+     * The size of a compacted log counts only after the leader's own passes, and every replica deletes only what the
+     * leader finds. With a working disk, the log stays below this threshold unless it outruns compaction.
+     */
+    private boolean blocksSizeRetention() {
+        TopicConfig config = replica.getTopic().config();
+        return config.retentionBytes() != LogConfig.UNLIMITED
+                && config.isCompacted()
+                && config.getCleanupPolicy().deletes()
+                && hasHealthierSuccessor()
+                && (replica.getLog().getRanges().estimateBytes(0, Long.MAX_VALUE) - config.segmentBytes()) / 2
+                        > config.retentionBytes();
+    }
+
+    private boolean hasHealthierSuccessor() {
+        return getLeaderCondition() == ReplicaCondition.DEGRADED && isrPolicy.hasEnoughHealthyFollowers();
+    }
+
+    private boolean canStoreLargestBatch() {
+        return bypassPolicy.canStoreBatch(replica.getTopic().config().maxMessageBytes());
     }
 
     private boolean isDrainPending() {

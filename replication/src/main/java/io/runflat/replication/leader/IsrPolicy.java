@@ -115,15 +115,19 @@ final class IsrPolicy {
     }
 
     /**
-     * Returns whether the healthy followers could commit alone, if the leader did not count among a reassignment's
-     * targets. Its substitute is no target, so only its removal from the ISR ends that.
+     * Returns whether the leader is a target of a reassignment, and the followers cannot commit alone. Its substitute
+     * is no target, so only its removal from the ISR ends that.
      */
     boolean isLeaderRequiredAsTarget() {
         PartitionInfo info = replica.getInfo();
-        return info.targetReplicas().contains(info.leader())
-                && !canCommitWithoutLeader(false)
-                && countFollowers(follower -> isWritable(follower) && !hasDegradedDirectory(follower))
-                        >= info.getRequiredCopyCount();
+        return info.targetReplicas().contains(info.leader()) && !canCommitWithoutLeader(false);
+    }
+
+    /** Returns whether enough followers are healthy and in sync to commit under another leader. */
+    boolean hasEnoughHealthyFollowers() {
+        return countFollowers(
+                        follower -> isWritable(follower) && !hasDegradedDirectory(follower) && !isLagging(follower))
+                >= replica.getInfo().getRequiredCopyCount();
     }
 
     /**

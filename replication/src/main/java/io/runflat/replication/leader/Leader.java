@@ -170,6 +170,8 @@ public final class Leader implements OutboundStream.Listener {
         boolean isStarted = bypassPolicy.startIfPossible();
         if (isStarted) {
             tickTask.activate();
+        } else {
+            handover.recordMemoryWait();
         }
         return isStarted;
     }
