@@ -32,3 +32,7 @@ All testers were models. Each of these was seen without a case that repeats it.
   A later reading found no cause in `CopyFileWriter`, `SharedFileWindow`, `SegmentScanner`'s `keptBytes`, `ExtentQueries`, `SegmentVerifier` or the WAL's batch locations.
   The reports came 38 s after the directory had become healthy, which also resumes the scrub. Two ranges had 132 KB, about one index interval, which suggests a failed scan of the segment file rather than of a reference.
 - By reading: a pass may rewrite a segment that exceeds the free space of a directory that is not yet full.
+- Replaying 1,200 cold partitions delayed the same consumer's live records by 3 to 8.6 s, against 0.9 s on 0.4.0. The tester's control failed too.
+- One client stalled for 55 s in a recorded fault run, and about 77 other reports of stalled clients on saturated cores were not examined. Two runs had librdkafka OffsetFetch errors during overlapping faults.
+- kafka-python's transactional producer hung once after all brokers were killed. Two offset reads of Java's `Admin` came back empty under faults, probably for `UNSTABLE_OFFSET_COMMIT`.
+- Weaker tests: `SlowBrokerSelectionTest` does not check the interval of ten minutes, `PacingIntervalTest` checks no value between 0 and the cap, and no test restores a topic after a forced election that imported its uploads. `StressIT`'s seed never selects the third group of loads.

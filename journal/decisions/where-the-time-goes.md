@@ -266,3 +266,53 @@ In order of the measured effect: the slowest brokers must get the tokens; a late
 **A mistake in the method.** One comparison of variants created its topics while brokers were still registering, so they received 22 to 151 MB/s instead of 84. It was discarded.
 Does the adaptive form of the best variant keep its gain there, against its parent commit?
 Last, for 60 brokers: do the new demotion rule, the pacing and the leader that stays lower the p99 against 0.4.0 on the same machines, and what does the whole job then do?
+
+### After the changes
+
+[Sixty brokers](../../docs/reference/fleet.md) has the results and the method. This is the same job on other machines, with `78a262da`, **once**.
+
+| ms | Typical request: half | 90% | Last | Slowest 1%: half | 90% | Last |
+|---|---|---|---|---|---|---|
+| **Limit on idle machines**, counted | 10 | | | 15 | | |
+| **Limit on these machines**: the relay afterwards, without linger | 6.5 | 12 | 48 | 686 | 692 | 722 |
+| The relay half an hour earlier | 18 | 34 | 76 | 5,200 | 5,200 | 5,300 |
+| **End to end**, the whole run | 36 | 49 | 126 | 160 | 1,700 | 218,000 |
+| Until acknowledged | 32 | 40 | 82 | 120 | 194 | 41,000 |
+| The first 38 s, without a fault | 36 | 53 | 109 | 124 | 213 | 42,000 |
+| In the replay | 40 | 57 | 159 | 189 | 520 | 177,000 |
+| Stages in the first 38 s: the leader appends | 0.2 | 0.6 | 1.5 | 5 | 10 | 23 |
+| It commits | 16 | 21 | 39 | 43 | 78 | 222 |
+| of which the round trip to a follower | 17 | 21 | 39 | 50 | 96 | 871 |
+| a WAL write, within that trip | 1.9 | 2.5 | 22 | 9 | 21 | 527 |
+| The record waits for a Fetch | 6 | 9 | 20 | 41 | 50 | Over 10,000 |
+
+The replays ended after 77 s (half), 97 s (90%) and 117 s. The relay's run directly before the job started too late, and failed.
+
+| Cores of 8 | Brokers: half | 90% | Load machines: half |
+|---|---|---|---|
+| Computing in the JVM, with its system calls | 2.32 | 2.61 | 2.76 |
+| Sending and receiving in the tunnels, without their kernel workers | 1.43 | 1.51 | 1.47 |
+| Taken by the host | 0.30 | 1.81 | 0.41 |
+| Idle while waiting for the disk, which was 19% busy | 0.09 | 0.11 | |
+| Idle | 3.31 | 3.75 | 2.77 |
+| Threads waiting for a core: JVM; tunnels | 1.1; 2.4 | 1.4; 3.4 | |
+| Packets sent per second | 19,700 | 23,200 | |
+
+**Why the last were last.** The two slowest load machines lost about 3 cores each. No broker sets the p99 any more: those that lost 3 to 4.5 cores led almost nothing, and there were 168 demotions.
+That is why the job's p99 is below the relay's, which cannot avoid a starved machine. The broker with the stalls of 2 s was among the demoted, so those stalls measured no leader.
+
+In the alternating runs, the hosts took 1.04, 0.42 and 0.29 cores from the median broker under 0.4.0, and 0.67, 0.38 and 0.57 under the new build. So the first pair overstates the gain.
+The pooled p99 was 13,600, 3,700 and 2,700 ms against 1,400, 2,500 and 2,200, and starved load machines set it. Packets fell from 19,800, 22,600 and 23,200 to about 18,800, and the JVM's time rose by 15%.
+
+| Target | Allowed | Measured |
+|---|---|---|
+| p50 within twice the relay's plus the mean linger | 23 ms | 36: missed |
+| p99 within 1.25 times the relay's plus the linger | 867 ms | 160, and 635 pooled: met, but only because a starved machine set the relay's |
+| The replay's p99 within 1.25 times that without it | 155 ms | 189: missed |
+
+What stands in the way:
+
+1. **The tunnel.** Its threads wait 2.4 cores for 1.4 that they run. A follower's round trip takes 17 ms, of which the follower has 2, and a sixth fewer packets did not shorten it. Clients spend what replication saves: 120 consumers send 9,000 fetches per second to each broker.
+2. **A replay does not yield on a starved broker.** Four brokers with commits of 30 to 41 ms still sent 30 to 90 MB/s in it, and their records waited 0.6 to 2.5 s for a Fetch. Whether those were tail reads was not separated.
+3. **A demoted broker's load goes to four neighbors,** because replica sets follow a ring. One then sent 222 MB/s against the median's 133, and 56 times a slow broker kept partitions for want of a receiver.
+4. **A stall of 7 s still showed once,** with 230 ms on the led partitions against 113 elsewhere. The stall of 30 s and the three alternating runs did not show it. It was not traced.
