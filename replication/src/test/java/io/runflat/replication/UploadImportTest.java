@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.ControlBatches;
 import io.runflat.common.LogPosition;
+import io.runflat.common.ReadRequester;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.TransactionalProducerIds;
 import io.runflat.metadata.PartitionInfo;
@@ -13,6 +14,7 @@ import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.ObjectKey;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
+import io.runflat.storage.ReadStatus;
 import io.runflat.storage.TransactionalProducer;
 import io.runflat.testkit.store.SimulatedObjectStore;
 import io.runflat.testkit.store.SimulatedObjectStore.Condition;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The winner of a forced election continues its log with the uploaded records. */
 class UploadImportTest {
@@ -200,6 +203,66 @@ class UploadImportTest {
         assertThat(log.getTransactionHistory().isAborted(createProducerId(1), firstOffset))
                 .isTrue();
         assertThat(third.readRange(lostEndOffset, Long.MAX_VALUE)).isEqualTo(listRange(0, 30));
+    }
+
+    @Test
+    void rangeThatAPeerSuppliesAfterTheImportKeepsItsAborts() {
+        long abortedOffset = appendTransactionalRecord(1);
+        endTransaction(1, abortedOffset, false);
+        long committedOffset = appendTransactionalRecord(2);
+        endTransaction(2, committedOffset, true);
+
+        importWithoutTheObjectsFrom(0);
+
+        assertThat(isAborted(1, abortedOffset)).isTrue();
+        assertThat(isAborted(2, committedOffset)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "check-tiered-2-repaired-import-serves-aborted-records",
+            withExceptions = AssertionError.class)
+    void rangeThatAPeerSuppliesAfterTheImportKeepsTheCommitOfAnEarlierTransaction() {
+        long firstOffset = appendTransactionalRecord(1);
+        long laterOffset = appendTransactionalRecord(2);
+        endTransaction(1, firstOffset, true);
+        waitForUpload(laterOffset);
+        endTransaction(2, laterOffset, true);
+
+        importWithoutTheObjectsFrom(laterOffset);
+
+        assertThat(isAborted(1, firstOffset)).isFalse();
+    }
+
+    /** Broker 1 keeps its segments, and rejoins after the import of the empty broker 3. */
+    private void importWithoutTheObjectsFrom(long lostOffset) {
+        cluster.topicConfig = TopicConfig.create(
+                Map.of("remote.storage.enable", "true", "segment.bytes", Integer.toString(20 * TestBroker.BATCH_SIZE)),
+                Map.of());
+        cluster.publishImage();
+        uploadRange(0, 30);
+        long lostEndOffset = first.getLog().getEndOffset();
+        uploadRange(30, 60);
+        store.getObjects()
+                .keySet()
+                .removeIf(name -> name.contains("/data/")
+                        && parseKey(name).baseOffset() >= lostOffset
+                        && parseKey(name).endOffset() <= lostEndOffset);
+        wipeDisks(List.of(third));
+        forceElection();
+        waitForIsr();
+        assertThat(third.getLog().getRemoteHead().lostRanges()).isNotEmpty();
+        cluster.waitUntil(() -> third.getLog().getRanges().isComplete());
+    }
+
+    private boolean isAborted(int producerIndex, long offset) {
+        Partition leader = third.getPartition();
+        cluster.waitUntil(
+                () -> leader.lookUpAborts(offset, ReadRequester.INTERNAL).status() == ReadStatus.OK);
+        AbortLookup lookup = leader.lookUpAborts(offset, ReadRequester.INTERNAL);
+        long producerId = createProducerId(producerIndex);
+        return lookup.index().isAborted(producerId, offset)
+                || (lookup.scan() != null && lookup.scan().isAborted(producerId, offset));
     }
 
     @Test

@@ -95,6 +95,14 @@ final class AbortedIndex implements AbortedBatches {
         summarizedOffset = summary.endOffset();
     }
 
+    /** Adds a summary of {@code range}, or extends an adjacent one, since a transaction may span both. */
+    void addUnreadRange(OffsetRange range) {
+        boolean extendsLast = !summaries.isEmpty() && summaries.getLast().endOffset() == range.startOffset();
+        long startOffset = extendsLast ? summaries.removeLast().startOffset() : range.startOffset();
+        summaries.add(new Summary(startOffset, range.endOffset(), Integer.MAX_VALUE));
+        summarizedOffset = range.endOffset();
+    }
+
     /** Counts the entries that {@link #summarizeEntries} has not passed. */
     int countUnsummarizedEntries() {
         int count = 0;

@@ -58,7 +58,10 @@ public final class HistoryExtension {
             return;
         }
         if (piece.batches() == null) {
-            transactions.abortOpenTransactions(new OffsetRange(endOffset, pieceEndOffset));
+            OffsetRange lost = new OffsetRange(endOffset, pieceEndOffset);
+            transactions.abortOpenTransactions(lost);
+            transactions.advanceCommittedOffset(pieceEndOffset);
+            transactions.addUnreadRange(lost);
         } else {
             ByteBuf batches = Unpooled.wrappedBuffer(piece.batches());
             RecordBatches.visitBatches(

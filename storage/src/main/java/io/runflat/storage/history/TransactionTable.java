@@ -219,6 +219,15 @@ public final class TransactionTable implements TransactionHistory {
         }
     }
 
+    /**
+     * Records that the aborts in {@code range} are unknown, so that a reader scans it if a peer supplies it later. This
+     * table reflects no batch above {@code range}.
+     */
+    void addUnreadRange(OffsetRange range) {
+        abortedIndex.addUnreadRange(range);
+        controlEndOffset = range.endOffset();
+    }
+
     /** Removes index entries whose abort batches are below {@code offset}, up to which compaction has purged. */
     public void purgeAborts(long offset) {
         long endOffset = abortedIndex.removeEntriesBelow(offset);
