@@ -302,6 +302,17 @@ class ParticipantTest {
     }
 
     @Test
+    void electionRejectsABatchThatWaitsForItsRegistration() {
+        AppendResult result = sendBatch(0, 0);
+        waitForMessages();
+        assertThat(result.isDone()).isFalse();
+
+        electSuccessor();
+
+        assertThat(result.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @Test
     void newLeaderAcknowledgesADuplicateOnlyAfterItsOwnRegistration() {
         openTransaction(0, 1);
         electSuccessor();
