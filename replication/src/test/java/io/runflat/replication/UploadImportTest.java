@@ -20,6 +20,7 @@ import io.runflat.testkit.store.SimulatedObjectStore;
 import io.runflat.testkit.store.SimulatedObjectStore.Condition;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -234,8 +235,34 @@ class UploadImportTest {
         assertThat(isAborted(1, firstOffset)).isFalse();
     }
 
-    /** Broker 1 keeps its segments, and rejoins after the import of the empty broker 3. */
+    @Test
+    void transactionWhoseAbortIsInAnotherUnreadRangeIsNotServed() {
+        long abortedOffset = appendTransactionalRecord(1);
+        long readableOffset = appendTransactionalRecord(2);
+        long laterOffset = appendTransactionalRecord(3);
+        endTransaction(1, abortedOffset, false);
+        waitForUpload(readableOffset);
+        endTransaction(2, readableOffset, false);
+        waitForUpload(laterOffset);
+        endTransaction(3, laterOffset, true);
+        waitForUpload(first.getLog().getEndOffset());
+
+        importWithoutObjects(baseOffset -> baseOffset != readableOffset);
+
+        Partition leader = third.getPartition();
+        cluster.waitUntil(
+                () -> leader.lookUpAborts(abortedOffset, ReadRequester.INTERNAL).status() != ReadStatus.PENDING);
+        assertThat(leader.lookUpAborts(abortedOffset, ReadRequester.INTERNAL).status())
+                .isEqualTo(ReadStatus.LOST);
+        assertThat(isAborted(3, laterOffset)).isFalse();
+    }
+
     private void importWithoutTheObjectsFrom(long lostOffset) {
+        importWithoutObjects(baseOffset -> baseOffset >= lostOffset);
+    }
+
+    /** Broker 1 keeps its segments, and rejoins after the import of the empty broker 3. */
+    private void importWithoutObjects(LongPredicate isLostBaseOffset) {
         cluster.topicConfig = TopicConfig.create(
                 Map.of("remote.storage.enable", "true", "segment.bytes", Integer.toString(20 * TestBroker.BATCH_SIZE)),
                 Map.of());
@@ -246,7 +273,7 @@ class UploadImportTest {
         store.getObjects()
                 .keySet()
                 .removeIf(name -> name.contains("/data/")
-                        && parseKey(name).baseOffset() >= lostOffset
+                        && isLostBaseOffset.test(parseKey(name).baseOffset())
                         && parseKey(name).endOffset() <= lostEndOffset);
         wipeDisks(List.of(third));
         forceElection();

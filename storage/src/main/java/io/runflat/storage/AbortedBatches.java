@@ -16,4 +16,10 @@ public interface AbortedBatches {
     /** Returns the first summary that ends above {@code offset}. Its offsets are committed batch boundaries. */
     @Nullable
     OffsetRange findSummary(long offset);
+
+    /**
+     * Returns whether {@code offset} is in the summary of a range that an import could not read. The index may then
+     * also lack an aborted transaction that ends after that summary.
+     */
+    boolean isInUnreadRange(long offset);
 }

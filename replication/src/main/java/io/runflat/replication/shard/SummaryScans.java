@@ -77,7 +77,8 @@ final class SummaryScans {
         boolean isReusable = entry != null
                 && entry.scan.getRange().containsOffset(offset)
                 && entry.scan.getNextOffset() >= log.getStartOffset();
-        SummaryScan scan = entry != null && isReusable ? entry.scan : new SummaryScan(range);
+        SummaryScan scan =
+                entry != null && isReusable ? entry.scan : new SummaryScan(range, history.isInUnreadRange(offset));
         if (!isReusable && !reserveWeight(replica)) {
             return AbortLookup.createFromScan(ReadStatus.PENDING, history, scan);
         }

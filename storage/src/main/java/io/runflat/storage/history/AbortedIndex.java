@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * summaries that replace the oldest. Images share the pages.
  */
 final class AbortedIndex implements AbortedBatches {
+    /** The entry count that marks the summary of an unread range. */
+    private static final int UNKNOWN_ENTRY_COUNT = Integer.MAX_VALUE;
+
     private final List<AbortedPage> pages = new ArrayList<>(0);
 
     /** For each page, the lowest first offset in it and in all later pages. It ends a search. */
@@ -48,6 +51,14 @@ final class AbortedIndex implements AbortedBatches {
                 ? null
                 : new OffsetRange(
                         summaries.get(index).startOffset(), summaries.get(index).endOffset());
+    }
+
+    @Override
+    public boolean isInUnreadRange(long offset) {
+        int index = countSummariesBelow(offset);
+        return index < summaries.size()
+                && summaries.get(index).startOffset() <= offset
+                && summaries.get(index).entryCount() == UNKNOWN_ENTRY_COUNT;
     }
 
     List<AbortedPage> listPages() {
@@ -99,7 +110,7 @@ final class AbortedIndex implements AbortedBatches {
     void addUnreadRange(OffsetRange range) {
         boolean extendsLast = !summaries.isEmpty() && summaries.getLast().endOffset() == range.startOffset();
         long startOffset = extendsLast ? summaries.removeLast().startOffset() : range.startOffset();
-        summaries.add(new Summary(startOffset, range.endOffset(), Integer.MAX_VALUE));
+        summaries.add(new Summary(startOffset, range.endOffset(), UNKNOWN_ENTRY_COUNT));
         summarizedOffset = range.endOffset();
     }
 

@@ -18,6 +18,7 @@ public final class SummaryScan implements BatchSink {
     public static final int MAX_ENTRY_COUNT = 8192;
 
     private final OffsetRange range;
+    private final boolean requiresControlBatches;
     private final AbortedIndex abortedIndex = new AbortedIndex();
 
     /** By producer ID, the first scanned batch of each transaction whose control batch is unknown. Lowest first. */
@@ -28,7 +29,13 @@ public final class SummaryScan implements BatchSink {
     private int entryCount;
 
     public SummaryScan(OffsetRange range) {
+        this(range, false);
+    }
+
+    /** With {@code requiresControlBatches}, a transaction that does not end in {@code range} stays undecided. */
+    public SummaryScan(OffsetRange range, boolean requiresControlBatches) {
         this.range = range;
+        this.requiresControlBatches = requiresControlBatches;
         this.nextOffset = range.startOffset();
     }
 
@@ -51,7 +58,7 @@ public final class SummaryScan implements BatchSink {
 
     /** Returns the offset below which the outcome of every scanned batch is known. */
     public long getDecidedOffset() {
-        if (isComplete() && lostOffset == Long.MAX_VALUE) {
+        if (isComplete() && lostOffset == Long.MAX_VALUE && (!requiresControlBatches || openOffsets.isEmpty())) {
             return range.endOffset();
         }
         long endOffset = Math.min(nextOffset, lostOffset);

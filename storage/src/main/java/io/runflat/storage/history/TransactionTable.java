@@ -118,6 +118,11 @@ public final class TransactionTable implements TransactionHistory {
     }
 
     @Override
+    public boolean isInUnreadRange(long offset) {
+        return abortedIndex.isInUnreadRange(offset);
+    }
+
+    @Override
     public AbortedBatches copyAbortedBatches() {
         AbortedIndex copy = new AbortedIndex();
         abortedIndex.listPages().forEach(copy::addPage);
