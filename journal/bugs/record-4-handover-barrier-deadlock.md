@@ -9,3 +9,5 @@
 **Tests.** `HandoverBarrierTest.flushesOfAlternatingLeadersDoNotWaitForEachOther`. The check `forwarding-flush-awaits-all` of `spec/` deadlocks without the rule.
 
 **Cost.** See the decision. At that rate of moves some batches are rejected, and their retries can follow later sends.
+
+**Long waits remain on saturated cores.** At a load average of 70 on 32 cores, one run of `ff8c1bbc` failed with a wait of 22.6 s. Two more had 3.5 and 9.0 s, beside 4.8 and 10.6 s for `09547091`. They were not traced.
